@@ -192,13 +192,17 @@ impl Catalog {
     }
 
     /// Returns those of `held_databases` that the catalog routes to another shard, or is moving. The target of an unfinished
-    /// move may be active. The result includes every change that was committed before the call.
+    /// move may be active. The result includes every change that was committed before the call. It is empty before
+    /// cluster version 8, at which a shard cannot reconcile a database that it refuses.
     pub async fn fetch_foreign_routes(
         &self,
         held_databases: &[(ShardId, Vec<DatabaseId>)],
     ) -> Result<BTreeSet<(DatabaseId, ShardId)>, Unknown> {
         self.wait_for_copy(self.verify_history().await?).await?;
         let mut foreign_routes = BTreeSet::new();
+        if self.get_cluster_version() < ProtocolVersion::V8 {
+            return Ok(foreign_routes);
+        }
         self.visit_held_databases(held_databases, |record, shard| {
             if shard != record.route.shard || record.move_target.is_some() {
                 foreign_routes.insert((record.route.database, shard));

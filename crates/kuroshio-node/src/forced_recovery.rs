@@ -3,6 +3,7 @@
 //! An override can discard commits and make the node grant its own token leases. So it needs more than a token that an old
 //! image of the machine accepts: a token lease, which the gateway checks, or a proof that the caller has the node's key.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -12,7 +13,7 @@ use axum::http::HeaderMap;
 use bytes::Bytes;
 use kuroshio_core::ShardInput;
 use kuroshio_gateway::{HttpError, NODE_PROOF_HEADER};
-use kuroshio_proto::{InvalidRequest, NodeId, Unknown, UnknownReason};
+use kuroshio_proto::{InvalidRequest, NodeId, ShardId, Unknown, UnknownReason};
 use ring::hmac;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
@@ -41,6 +42,9 @@ pub struct ForcedRecovery {
     /// Whether replicas that are no voters continue their shards instead, if those have no voter left.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub replace_voters: bool,
+    /// Whether leaders that have lost commits serve reads until the catalog answers, instead of the override.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_catalog_lost: bool,
 }
 
 /// Refuses `null`, which would select all shards.
@@ -78,17 +82,24 @@ pub(crate) async fn force_recovery(
     if let Some(proof) = headers.get(NODE_PROOF_HEADER) {
         node.require_valid_proof(&body, proof.as_bytes())?;
     }
-    let ForcedRecovery { absent_nodes, accept_data_loss, shards, replace_voters } = parse_body(&body)?;
-    if replace_voters && !accept_data_loss {
-        return Err(
-            InvalidRequest::new("accept_data_loss is false, expected true with replace_voters").into()
-        );
+    let ForcedRecovery { absent_nodes, accept_data_loss, shards, replace_voters, is_catalog_lost } =
+        parse_body(&body)?;
+    for (name, is_set) in [("replace_voters", replace_voters), ("is_catalog_lost", is_catalog_lost)] {
+        if is_set && !accept_data_loss {
+            return Err(
+                InvalidRequest::new(format!("accept_data_loss is false, expected true with {name}")).into()
+            );
+        }
     }
     if accept_data_loss && shards.is_none() {
         return Err(InvalidRequest::new("shards is missing, expected it with accept_data_loss").into());
     }
     let absent_ids = node.find_absent_nodes(&absent_nodes)?;
     node.require_no_answer(&absent_ids).await?;
+    if is_catalog_lost {
+        node.permit_unconfirmed_reads(&shards.unwrap_or_default()).await;
+        return Ok(Json(node.collect_status()));
+    }
     tracing::warn!(?absent_nodes, accept_data_loss, ?shards, "the operator overrides the restart rule");
     node.broadcast_shard_input(|| {
         let (absent_ids, shards) = (absent_ids.clone(), shards.clone());
@@ -130,6 +141,34 @@ impl Node {
         let other_names: Vec<_> = names.iter().filter(|name| !is_id(name)).cloned().collect();
         nodes.extend(self.find_nodes("absent_nodes", &other_names)?);
         Ok(nodes)
+    }
+
+    /// Lets the leaders of `shards` serve reads of the databases that this node's copy of the catalog routes to them. It omits
+    /// one that is moving to a shard of which a node answers, because that copy may be active.
+    async fn permit_unconfirmed_reads(&self, shards: &[String]) {
+        tracing::warn!(?shards, "the operator declares the catalog lost");
+        let mut databases = BTreeMap::<ShardId, Vec<_>>::new();
+        self.get_catalog().visit_databases(|record| {
+            let target = record.move_target.map(|target| target.shard);
+            databases.entry(record.route.shard).or_default().push((record.route.database, target));
+        });
+        databases.retain(|shard, _| shards.contains(&shard.to_string()));
+        let topology = self.get_catalog().get_topology();
+        let list_nodes = |target: Option<ShardId>| {
+            target.map_or_else(Vec::new, |shard| topology.list_replica_peers(shard, None))
+        };
+        let target_nodes = databases.values().flatten().flat_map(|&(_, target)| list_nodes(target));
+        let answers = self.ask_nodes(target_nodes.collect(), SurveyQuery::Status).await;
+        let is_running = |node: &NodeId| *node == self.id || answers.contains_key(node);
+        for shard in
+            self.core.list_shard_reports().into_keys().filter(|shard| shards.contains(&shard.to_string()))
+        {
+            let ids: BTreeSet<_> = (databases.remove(&shard).into_iter().flatten())
+                .filter_map(|(id, target)| (!list_nodes(target).iter().any(is_running)).then_some(id))
+                .collect();
+            let call = ShardInput::from_call(move |replica, _| replica.permit_unconfirmed_reads(ids));
+            self.update_core(|core, _, outputs| core.send_shard_input(shard, call, outputs));
+        }
     }
 
     /// Queries `absent_nodes`, and fails if one answers. It may have a quorum, or commits that this node lacks.

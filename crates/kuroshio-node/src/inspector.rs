@@ -7,7 +7,7 @@ use itertools::Itertools;
 use kuroshio_catalog::{DeficitReport, Topology, get_control_shard};
 use kuroshio_core::SampleStatus;
 use kuroshio_gateway::NodeInspector;
-use kuroshio_pipeline::MAX_TIME_LEAD_MS;
+use kuroshio_pipeline::{MAX_TIME_LEAD_MS, UnconfirmedAccess};
 use kuroshio_placement::list_watermark_regions;
 use kuroshio_proto::{NodeId, Now, ShardId};
 use kuroshio_replica::{MissingEvidence, ReplicaStatus, Role};
@@ -54,6 +54,8 @@ impl ReplicaReport {
             lacks_snapshot_space: status.lacks_snapshot_space,
             retains_overridden_data: status.retains_overridden_data,
             lacks_vote: status.lacks_vote,
+            awaits_route_confirmation: status.unconfirmed_access == Some(UnconfirmedAccess::Refused),
+            serves_unconfirmed_reads: status.unconfirmed_access == Some(UnconfirmedAccess::ReadOnly),
             lacks_second_voter: status.lacks_second_voter,
             unhealthy_members: list_names(&status.unhealthy_members),
             domain_deficit,
@@ -71,6 +73,20 @@ impl ReplicaReport {
                 self.shard
             )
         })
+    }
+
+    fn describe_unconfirmed_routes(&self) -> Option<String> {
+        let consequence = match self {
+            Self { serves_unconfirmed_reads: true, .. } => {
+                "they serve reads, which are outdated for one that has moved"
+            }
+            Self { awaits_route_confirmation: true, .. } => "they refuse requests",
+            _ => return None,
+        };
+        Some(format!(
+            "shard {} has lost commits, and the catalog has not confirmed that its databases are still on it; {consequence}",
+            self.shard
+        ))
     }
 
     fn describe_problem(&self) -> Option<String> {
@@ -126,6 +142,7 @@ impl Node {
         warnings.extend(self.clock.describe_disagreement());
         warnings.extend(self.describe_watermark_error());
         warnings.extend(replicas.iter().filter_map(ReplicaReport::describe_loss));
+        warnings.extend(replicas.iter().filter_map(ReplicaReport::describe_unconfirmed_routes));
         warnings.extend(self.describe_missing_databases());
         warnings.extend(self.describe_diverged_databases());
         warnings.extend(self.describe_unlisted_databases());

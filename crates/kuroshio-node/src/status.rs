@@ -136,6 +136,10 @@ pub struct ReplicaReport {
     pub lacks_snapshot_space: bool,
     /// Whether it is no voter. The role `recovering` does not show that, and `voters` may name a lost replica of its node.
     pub lacks_vote: bool,
+    /// Whether a leader refuses requests, because the catalog has not confirmed the routes of its databases.
+    pub awaits_route_confirmation: bool,
+    /// Whether a leader serves reads without that confirmation.
+    pub serves_unconfirmed_reads: bool,
     /// Whether a leader refuses commits, because it is the only voter.
     pub lacks_second_voter: bool,
     /// On a leader, the names of the nodes whose replicas do not answer or have not caught up.

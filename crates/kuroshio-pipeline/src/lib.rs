@@ -78,6 +78,7 @@ pub use metrics::PipelineMetrics;
 pub use pipeline::Pipeline;
 pub use quorum_time::{MAX_TIME_LEAD_MS, QuorumTime};
 pub use result_meter::ResultLimit;
+pub use route_confirmation::UnconfirmedAccess;
 pub use state_reader::{CommittedView, ReadProgress, SnapshotRead};
 pub use unapplied_index::UnappliedIndex;
 pub use usage::{DatabaseLoad, DatabaseUsage};

@@ -399,12 +399,30 @@ impl Pipeline {
 
     /// Takes, for each database, whether the catalog routes it to this shard. The others ask again at their next request.
     pub fn confirm_routes(&mut self, results: &[(DatabaseId, bool)]) {
+        (self.context.routes.readable, self.context.routes.first_request_us) = (None, None);
         for &(id, is_confirmed) in results {
-            if self.context.routes.requested.remove(&id) && is_confirmed {
-                self.context.routes.confirmed.insert(id);
+            let routes = &mut self.context.routes;
+            let is_confirmed = routes.requested.remove(&id) && is_confirmed;
+            routes.confirmed.extend(is_confirmed.then_some(id));
+            if routes.deferred.remove(&id) || is_confirmed {
                 self.wake_database(id);
             }
         }
+    }
+
+    /// Lets `databases` serve reads until the next [`Self::confirm_routes`], if the shard has lost commits.
+    pub fn permit_unconfirmed_reads(&mut self, databases: BTreeSet<DatabaseId>) {
+        if self.context.get_loss_count() > 0 {
+            self.context.routes.readable = Some(databases);
+            for id in std::mem::take(&mut self.context.routes.deferred) {
+                self.wake_database(id);
+            }
+        }
+    }
+
+    /// Returns how the databases are treated, if the catalog is lost or its answer is overdue at `now`.
+    pub fn get_unconfirmed_access(&self, now: Now) -> Option<crate::UnconfirmedAccess> {
+        self.context.routes.get_access(now.monotonic_us)
     }
 
     /// Returns whether work waits for an apply, so that the host should apply committed entries without delay.

@@ -24,7 +24,7 @@ use crate::unapplied_index::{UnappliedFeed, UnappliedIndex};
 const FEED_BYTES_PER_READ: usize = 1024;
 
 fn is_readable(header: &Header) -> bool {
-    header.is_active() && header.conflicting_shard.is_none() && !header.has_unconfirmed_route
+    header.is_active() && header.conflicting_shard.is_none()
 }
 
 /// Returns whether the state of `header` can serve `request`, provided that it is fresh enough.
@@ -239,6 +239,7 @@ impl SnapshotRead {
         let (view, descriptor) = view.load_state(mode)?;
         if self.max_revision.is_some_and(|max_revision| descriptor.header.revision > max_revision)
             || descriptor.header.loss_count < self.min_loss_count
+            || descriptor.header.has_unconfirmed_route
         {
             return Ok(ReadProgress::NeedsLeader);
         }

@@ -114,7 +114,7 @@ impl UnappliedIndex {
                 });
             let is_ordinary = batch.kind == BatchKind::Ordinary && batch.predecessor == feed.end;
             feed.bounds.append_bounds(bounds);
-            feed.bounds.is_servable &= is_ordinary;
+            feed.bounds.is_servable &= is_ordinary && !descriptor.header.has_unconfirmed_route;
             feed.end = DatabasePosition::from(&descriptor);
             for write in iter_writes(batch.writes) {
                 if let (Section::Feed, _, Some(record)) = write? {

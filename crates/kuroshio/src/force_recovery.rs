@@ -9,7 +9,7 @@ use futures::future::join_all;
 use kuroshio_client::{ClusterFile, ClusterNode};
 use kuroshio_node::{ForcedRecovery, MissingEvidence, NodeAnswer, OVERRIDE_LIFETIME, ReplicaReport};
 use kuroshio_progress::print_message;
-use kuroshio_proto::ShardId;
+use kuroshio_proto::{ProtocolVersion, ShardId, TERMS_PER_ACCEPTED_LOSS};
 
 use crate::admin_client::{AdminClient, block_on, load_cluster_file, require_no_refusal};
 
@@ -315,6 +315,7 @@ async fn resume_shards(
                         accept_data_loss,
                         shards: Some(shards),
                         replace_voters,
+                        is_catalog_lost: false,
                     };
                     requests.push(send_override(client, (node, answer), request));
                 }
@@ -421,6 +422,84 @@ async fn wait_for_second_voters(client: &AdminClient<'_>, mut answers: Vec<NodeA
     }
 }
 
+/// Returns whether no running node has a vote in the catalog, and every other node is `absent`.
+fn is_catalog_lost(answers: &[NodeAnswer], absent: &[String]) -> bool {
+    let catalog = ShardId::CATALOG.to_string();
+    answers.iter().all(|answer| answer.status.is_some() || absent.contains(&answer.name))
+        && answers
+            .iter()
+            .flat_map(iter_replicas)
+            .all(|replica| replica.shard != catalog || replica.lacks_vote)
+}
+
+/// Returns the replicas of the node that lead a shard which has lost commits, and so need the catalog to confirm its routes.
+fn iter_overridden_leaders(answer: &NodeAnswer) -> impl Iterator<Item = &ReplicaReport> {
+    let confirms_routes =
+        answer.status.as_ref().is_some_and(|status| status.protocol_version >= ProtocolVersion::V8);
+    iter_replicas(answer).filter(move |replica| {
+        confirms_routes && replica.role == "leader" && replica.term >= TERMS_PER_ACCEPTED_LOSS
+    })
+}
+
+/// Lets the shards that have lost commits serve reads, if the catalog is lost and the operator accepts a loss. Returns whether
+/// there are any.
+async fn permit_unconfirmed_reads(
+    arguments: &ForceRecoveryArguments,
+    cluster: &ClusterFile,
+    client: &AdminClient<'_>,
+) -> Result<bool> {
+    if !arguments.accept_data_loss {
+        return Ok(false);
+    }
+    let start_time = Instant::now();
+    loop {
+        let answers = client.fetch_cluster_status().await.nodes;
+        let leaders = answers.iter().flat_map(iter_overridden_leaders);
+        let shard_names = Vec::from_iter(leaders.map(|leader| &*leader.shard)).join(", ");
+        if shard_names.is_empty()
+            || Diagnosis::new(&answers, &arguments.absent).led_shards.contains(&ShardId::CATALOG.to_string())
+        {
+            return Ok(false);
+        }
+        if !is_catalog_lost(&answers, &arguments.absent) {
+            print_message!(
+                "The databases of shards {shard_names} refuse requests until the catalog has a leader. If no voter of it can \
+                 be started, repeat the command with every stopped node in --absent."
+            );
+            return Ok(false);
+        }
+        let mut requests = Vec::new();
+        for (node, answer) in cluster.nodes.iter().zip(&answers) {
+            let leaders = iter_overridden_leaders(answer).filter(|leader| !leader.serves_unconfirmed_reads);
+            let shards: Vec<_> = leaders.map(|leader| leader.shard.clone()).collect();
+            if !shards.is_empty() {
+                let request = ForcedRecovery {
+                    absent_nodes: Vec::new(),
+                    accept_data_loss: true,
+                    shards: Some(shards),
+                    replace_voters: false,
+                    is_catalog_lost: true,
+                };
+                requests.push(send_override(client, (node, answer), request));
+            }
+        }
+        if requests.is_empty() {
+            print_message!(
+                "The catalog has no voter, so nothing confirms that the databases of shards {shard_names} have not moved. They \
+                 serve reads, which are outdated for one that has. Back them up, and restore them in a new cluster. Repeat this \
+                 command if one of these shards elects another leader."
+            );
+            return Ok(true);
+        }
+        ensure!(
+            start_time.elapsed() < ELECTION_TIMEOUT,
+            "shards {shard_names} do not all serve reads without the catalog; `kuroshio status` shows their state"
+        );
+        join_all(requests).await.into_iter().collect::<Result<()>>()?;
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
 async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
     let cluster = load_cluster_file(&arguments.cluster)?;
     let client = AdminClient::new(&cluster, &arguments.cluster.with_file_name(""))?;
@@ -465,7 +544,11 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
         true => "lost replicas or missing commits".into(),
         false => arguments.absent.join(", "),
     };
-    ensure!(!waiting_shards.is_empty(), "no reachable node waits for {absent_names}");
+    if waiting_shards.is_empty() {
+        let has_effect = permit_unconfirmed_reads(arguments, &cluster, &client).await?;
+        ensure!(has_effect, "no reachable node waits for {absent_names}");
+        return Ok(());
+    }
     if let Some(description) = describe_risk(&answers, &waiting_shards) {
         print_message!("{description}");
     }
@@ -505,6 +588,8 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
     if result.is_err() {
         // The operator may start a node as soon as the command has failed.
         tokio::time::sleep(OVERRIDE_LIFETIME).await;
+        // A replica of a catalog without a voter waits for ever, although the other shards have resumed.
+        permit_unconfirmed_reads(arguments, &cluster, &client).await?;
     }
     let answers = result?;
     let former_members = list_former_members(&answers, &arguments.absent);
@@ -525,6 +610,7 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
             shards.join(", ")
         );
     }
+    permit_unconfirmed_reads(arguments, &cluster, &client).await?;
     if !arguments.absent.is_empty() {
         print_message!("{}", describe_absent_disks(&answers, &arguments.absent));
     }

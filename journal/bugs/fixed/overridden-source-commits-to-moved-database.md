@@ -8,6 +8,6 @@
 - **Rejected:** A state in the leader's memory, which makes every later election of the shard need the catalog. A deferred skip as the mark, because expiry and the steps of moves issue sequence numbers.
   A request of the catalog for each database, which takes 100 s for 100,000 databases.
 - **Costs:** An overridden shard serves no database until it has reached the catalog once. A database's first request after the override is refused for about 200 ms and a round trip to the catalog.
-  One further batch per database, and one byte of its descriptor. It needs cluster version 8.
+  One further batch per database, and one byte of its descriptor. The flag needs cluster version 8; [earlier ones wait without it](image-before-finalization-skips-route-confirmation.md).
 - **Tests:** `overridden_source_refuses_commits_if_the_catalog_has_the_lost_move`, `overridden_shard_serves_only_after_it_has_reached_the_catalog_once`,
   `database_refuses_reads_and_commits_after_a_loss_until_its_route_is_confirmed`.

@@ -144,7 +144,8 @@ impl Database {
         | QueryKind::Changes { .. }
         | QueryKind::Lookup(..) = query.kind
             && let Some(refusal) = header.conflicting_shard.map(encode_diverged_copy).or_else(|| {
-                context.is_route_unconfirmed(self.id, header).then(|| encode_unconfirmed_route(context.shard))
+                (context.is_route_unconfirmed(self.id, header) && !context.routes.is_readable(self.id))
+                    .then(|| encode_unconfirmed_route(context.shard))
             })
         {
             self.answer_query(query, refusal, context);

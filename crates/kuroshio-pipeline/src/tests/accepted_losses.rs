@@ -218,6 +218,52 @@ fn versionstamp_of_an_unnoticed_loss_fails_its_check_in_an_epoch_with_the_same_i
     assert_eq!(commit_bundle(&mut resumed, checks, 3), None, "the lost versionstamp has passed");
 }
 
+fn start_overridden_host(cluster_version: ProtocolVersion) -> Host {
+    let config = PipelineConfig { cluster_version, has_route_confirmation: true, ..Default::default() };
+    let mut host = start_host(config, DatabaseSettings::default());
+    accept_loss(&mut host);
+    host
+}
+
+/// Returns whether a read and a commit are served.
+fn probe_access(host: &mut Host) -> [bool; 2] {
+    let bundle = Bundle { checks: Vec::new(), mutations: vec![build_add()] };
+    [Operation::Read(ReadRequest::default()), Operation::new_commit(host.generate_id(), bundle)].map(
+        |operation| {
+            get_unknown_reason(&host.execute_operation(operation)) != Some(UnknownReason::Unavailable)
+        },
+    )
+}
+
+fn answer_confirmation(host: &mut Host, is_confirmed: bool) {
+    host.pipeline.confirm_routes(&[(DATABASE, is_confirmed)]);
+    host.advance_pipeline();
+    host.run_until_idle();
+}
+
+#[test]
+fn database_awaits_the_catalog_after_a_loss_although_the_known_cluster_version_is_7() {
+    let mut host = start_overridden_host(ProtocolVersion::FIRST);
+    for is_confirmed in [false, true] {
+        host.change_epoch(0);
+        assert_eq!(probe_access(&mut host), [false; 2]);
+        answer_confirmation(&mut host, is_confirmed);
+    }
+    host.change_epoch(0);
+    assert_eq!(commit_addition(&mut host, DATABASE), GAP + 1);
+}
+
+#[test]
+fn database_serves_only_reads_without_the_catalog_until_that_routes_it_elsewhere() {
+    let mut host = start_overridden_host(ProtocolVersion::V8);
+    host.pipeline.permit_unconfirmed_reads([NEW_DATABASE].into());
+    assert_eq!(probe_access(&mut host), [false; 2]);
+    host.pipeline.permit_unconfirmed_reads([DATABASE].into());
+    assert_eq!(probe_access(&mut host), [true, false]);
+    answer_confirmation(&mut host, false);
+    assert_eq!(probe_access(&mut host), [false; 2]);
+}
+
 #[test]
 fn database_refuses_reads_and_commits_after_a_loss_until_its_route_is_confirmed() {
     let config = PipelineConfig {

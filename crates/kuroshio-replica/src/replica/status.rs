@@ -64,6 +64,8 @@ pub struct ReplicaStatus {
     pub needs_remote_watermark: bool,
     /// On a leader, whether a database waits for the catalog's confirmation of its route.
     pub has_unconfirmed_routes: bool,
+    /// On a leader, how it treats such databases, if the catalog is lost or its answer is overdue.
+    pub unconfirmed_access: Option<kuroshio_pipeline::UnconfirmedAccess>,
     /// Whether an override has retired it or would do so, and no leader has confirmed that the shard has its commits.
     pub retains_overridden_data: bool,
     /// The nodes that may be the voters of another history. The host finds out whether they serve the shard.
@@ -228,7 +230,9 @@ impl Replica {
             missing_evidence: self.find_missing_evidence(),
             lacks_remote_watermark: self.lacks_remote_watermark(),
             needs_remote_watermark: self.role.is_recovering(),
-            has_unconfirmed_routes: self.iter_unconfirmed_routes().next().is_some(),
+            has_unconfirmed_routes: self.iter_unconfirmed_routes().next().is_some()
+                || self.get_unconfirmed_access().is_some(),
+            unconfirmed_access: self.get_unconfirmed_access(),
             retains_overridden_data: self.retains_overridden_data() || self.is_refusing_retirement(),
             foreign_voters: self.list_foreign_voters(),
             lacks_vote: !self.context.is_voter(),

@@ -672,3 +672,32 @@ async fn lagging_survivor_repeats_no_lost_versionstamp() {
     let term = scenario.fetch_write_term("new").await;
     assert_ne!(term, lost_term);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn survivor_of_a_lost_catalog_serves_reads_and_backups_and_reports_its_unconfirmed_routes() {
+    let scenario = Scenario::start(2, 0).await;
+    scenario.create_database("game", 1);
+    scenario.write_value("game", "kept").await;
+    wait_until("the survivor has the commit", async || {
+        let (path, body) = ("/v1/databases/game/read", json!({"keys": [["key"]], "consistency": "eventual"}));
+        let reply = scenario.cluster.send_request(&scenario.gateway, "POST", path, Some(body)).await;
+        reply.1["entries"][0]["value"]["string"] == "kept"
+    })
+    .await;
+    let names = scenario.cluster.file.nodes.iter().map(|node| &*node.name);
+    let absent_nodes: Vec<_> = names.filter(|&name| name != scenario.gateway).collect();
+    join_all(absent_nodes.iter().map(|node| scenario.cluster.kill_node(node))).await;
+    let command_line = format!("force-recovery --accept-data-loss --absent {}", absent_nodes.join(","));
+    wait_until("the command permits reads", async || {
+        let output = scenario.run_command(&command_line);
+        String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).contains("The catalog has no voter")
+    })
+    .await;
+
+    assert_eq!(scenario.read_value("game").await, "kept");
+    let location = scenario.cluster.directory.path().join("backup");
+    scenario.expect_success(&format!("backup game --to {}", location.display()));
+    let output = scenario.run_command("status");
+    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(text.contains("they serve reads, which are outdated for one that has moved"), "{text}");
+}

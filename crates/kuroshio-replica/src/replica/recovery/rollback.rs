@@ -8,6 +8,9 @@
 //! | May continue as a minority, because the operator accepts the loss of commits | Every target node |
 //! | Is the sole voter | Every node that it may have added since. If it knows none, the catalog must confirm that |
 
+use std::collections::BTreeSet;
+
+use kuroshio_pipeline::UnconfirmedAccess;
 use kuroshio_proto::{DatabaseId, NodeId, TERMS_PER_ACCEPTED_LOSS};
 use rand::Rng;
 
@@ -87,6 +90,17 @@ impl Replica {
         if let Some(pipeline) = self.role.as_leader_mut().and_then(|leader| leader.get_pipeline_mut()) {
             pipeline.confirm_routes(results);
         }
+    }
+
+    /// Lets a leader serve reads of `databases` until [`Self::confirm_routes`], because the operator has declared the catalog lost.
+    pub fn permit_unconfirmed_reads(&mut self, databases: BTreeSet<DatabaseId>) {
+        if let Some(pipeline) = self.role.as_leader_mut().and_then(|leader| leader.get_pipeline_mut()) {
+            pipeline.permit_unconfirmed_reads(databases);
+        }
+    }
+
+    pub(in crate::replica) fn get_unconfirmed_access(&self) -> Option<UnconfirmedAccess> {
+        self.role.as_leader()?.get_pipeline()?.get_unconfirmed_access(self.context.clock.now)
     }
 
     /// Lets the replica continue although its log lacks committed entries. If it is elected, they are lost.
