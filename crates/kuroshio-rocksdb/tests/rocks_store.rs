@@ -372,6 +372,7 @@ fn automatic_compactions_resume_after_a_failed_write_of_the_options() {
     paths.iter().for_each(|path| fs::create_dir(path).unwrap());
     budget.set_space(DiskSpace::new(0, 1 << 20));
     store.reserve_compaction_space().unwrap_err();
+    store.reserve_compaction_space().expect("the write is not retried while the disk is full");
 
     paths.iter().for_each(|path| drop(fs::remove_dir(path)));
     budget.set_space(DiskSpace::new(1 << 30, 1 << 20));

@@ -13,14 +13,20 @@ use crate::error::convert_error;
 
 /// The automatic compactions of one table.
 pub(super) struct CompactionState {
-    /// `None` after a failed change: RocksDB applies an option before it writes the file of options.
-    is_enabled: Option<bool>,
+    /// The latest requested value. RocksDB applies an option before it writes the file of options.
+    is_enabled: bool,
+    /// Whether that request has failed. It is retried once the disk has space for the file.
+    needs_retry: bool,
     reservation: DiskReservation,
 }
 
 impl CompactionState {
     pub fn new(budget: &Arc<DiskBudget>) -> Self {
-        Self { is_enabled: Some(false), reservation: budget.create_reservation(SpaceKind::Temporary) }
+        Self {
+            is_enabled: false,
+            needs_retry: false,
+            reservation: budget.create_reservation(SpaceKind::Temporary),
+        }
     }
 }
 
@@ -37,10 +43,10 @@ impl RocksStore {
             if is_enabled {
                 state.reservation.set_size(input_bytes);
             }
-            if state.is_enabled != Some(is_enabled) {
+            if state.is_enabled != is_enabled || (state.needs_retry && !self.budget.is_full()) {
                 let option = ("disable_auto_compactions", if is_enabled { "false" } else { "true" });
                 let result = self.database.set_options_cf(get_family(&self.database, table), &[option]);
-                state.is_enabled = result.is_ok().then_some(is_enabled);
+                (state.is_enabled, state.needs_retry) = (is_enabled, result.is_err());
                 first_error = first_error.or(result.err());
             }
             // A compaction that has begun cannot be stopped.
