@@ -155,14 +155,8 @@ impl PathTable {
             candidates[0].latency_us = ingresses.filter_map(|relay| relay.latency_us).min();
         }
         let ingresses = self.get_relays(home);
-        // An outage of the shard stalls every hop, and must not connect every gateway to the members.
-        if have_all_failed(&candidates[..ingresses.len()]) || ingresses.len() == 1 {
-            let members =
-                shard.members.iter().filter(|&node| *node != self.node && !ingresses.contains(node));
-            let first_index = candidates.len();
-            candidates.extend(members.map(|&node| self.build_candidate(Hop::Relay(node))));
-            candidates[first_index..].sort_by_key(|member| member.hop.get_node().get_region() == home);
-        }
+        let members = self.list_member_relays(shard, home, &candidates[..ingresses.len()]);
+        candidates.extend(members);
         // A link to the leader from every gateway would be cold, and their number would grow with the cluster.
         if let Some(leader) = shard.leader
             && ((self.prefers_leader && ingresses.contains(&leader))
@@ -173,6 +167,29 @@ impl PathTable {
             candidates.insert(0, ingress.unwrap_or_else(|| self.build_candidate(Hop::Relay(leader))));
         }
         candidates
+    }
+
+    /// Returns the members that relay if the `ingresses` of the region `home` do not reach the leader.
+    fn list_member_relays(&self, shard: &ShardState, home: RegionId, ingresses: &[Candidate]) -> Candidates {
+        let is_unusable =
+            |ingress: &Candidate| ingress.has_failed || shard.paths.get_stall_us(ingress.hop).is_some();
+        if ingresses.len() > 1 && !ingresses.iter().all(is_unusable) {
+            return Candidates::new();
+        }
+        // An outage of the shard stalls every hop, and must not connect every gateway to the members of other regions. Few
+        // gateways have only members as ingresses, and those may be partitioned from the majority.
+        let allows_remote_member = ingresses.len() == 1
+            || (ingresses.iter())
+                .all(|ingress| ingress.has_failed || shard.members.contains(&ingress.hop.get_node()));
+        let is_relay = |&node: &NodeId| {
+            node != self.node
+                && (allows_remote_member || node.get_region() == self.node.get_region())
+                && !self.get_relays(home).contains(&node)
+        };
+        let members = shard.members.iter().copied().filter(is_relay);
+        let mut relays: Candidates = members.map(|node| self.build_candidate(Hop::Relay(node))).collect();
+        relays.sort_by_key(|member| member.hop.get_node().get_region() == home);
+        relays
     }
 
     fn list_direct_candidates(
@@ -227,27 +244,32 @@ impl PathTable {
         });
         candidates.extend(views.into_iter().map(|(member, _)| self.build_candidate(Hop::Relay(member))));
         if request.scope == RelayScope::All && have_all_failed(&candidates) {
-            candidates.extend(self.find_member_detour(now_us, shard));
+            candidates.extend(self.list_member_detours(now_us, shard));
         }
         candidates
     }
 
-    /// Returns a detour to the region of a failed member, unless a majority of the members answers. Only a majority is
+    /// Returns a path to the region of each failed member, unless a majority of the members answers. Only a majority is
     /// certain to name the next leader, so the relay must find it.
-    fn find_member_detour(&mut self, now_us: u64, shard: &ShardState) -> Option<Candidate> {
+    fn list_member_detours(&mut self, now_us: u64, shard: &ShardState) -> Candidates {
         let mut failed_members = shard.members.clone();
         failed_members.retain(|&member| self.has_failed(member));
         if 2 * failed_members.len() < shard.members.len() {
-            return None;
+            return Candidates::new();
         }
+        let failed_us = failed_members.iter().filter_map(|member| self.peers.get(member)?.failed_us).max();
         failed_members.retain(|member| member.get_region() != self.node.get_region());
-        failed_members.into_iter().find_map(|member| {
+        let find_path = |member: NodeId| {
             // Direct requests do not test the ingresses, whose failure starts the search for detours.
             self.probe_overdue_peer(now_us, member, true);
             let region = member.get_region();
-            find_best_candidate(&self.list_region_paths(now_us, region, RelayScope::All))
-                .filter(|path| path.hop.get_node().get_region() != region)
-        })
+            let path = find_best_candidate(&self.list_region_paths(now_us, region, RelayScope::All))?;
+            let relay = path.hop.get_node();
+            // An answer from before the failure does not show that the link to an ingress has survived it.
+            let has_answered = !path.has_failed && self.get_peer(relay).answered_us > failed_us;
+            (relay.get_region() != region || has_answered).then_some(path)
+        };
+        failed_members.into_iter().filter_map(find_path).collect()
     }
 
     /// Returns the replicas that `request` tries before the leader.

@@ -204,6 +204,43 @@ fn member_that_reaches_no_other_region_commits_through_a_neighbor() {
     }
 }
 
+fn cut_node_links(simulation: &mut Simulation, nodes: &[NodeId], peers: &[NodeId]) {
+    simulation.disrupt_links(nodes, peers, LinkFault::Drop);
+    simulation.disrupt_links(peers, nodes, LinkFault::Drop);
+}
+
+#[test]
+fn member_that_is_cut_from_the_other_members_commits_through_their_regions() {
+    let founders = [A, NodeId::new(REMOTE, 0), NodeId::new(NEAR, 1)];
+    for (gateway, leader) in [(A, A), (A, founders[2]), (founders[2], A), (founders[2], founders[2])] {
+        let mut scenario = start_regions(|setup| setup.founders = founders.into());
+        scenario.make_leader(leader);
+        let commits = Commits::start(&mut scenario.simulation, &scenario.client, gateway, 20);
+        let other_members = Vec::from_iter(founders.into_iter().filter(|&member| member != gateway));
+        cut_node_links(&mut scenario.simulation, &[gateway], &other_members);
+        commits.assert_latencies(scenario, &[(6..30, 70 + 2 * DIRECT_RTT_MS + 2 * COMMIT_MS)]);
+    }
+}
+
+#[test]
+fn gateway_whose_ingresses_reach_no_leader_commits_through_a_member() {
+    let founders = [A, NodeId::new(REMOTE, 0), NodeId::new(RegionId(2), 0)];
+    // The region of the first gateway has a member, and that of the second has none.
+    for (gateway, is_ingress_cut_from_gateway) in
+        [(NodeId::new(REMOTE, 1), true), (NodeId::new(REMOTE, 1), false), (NodeId::new(RegionId(3), 1), true)]
+    {
+        let mut scenario = Scenario::start(|setup| {
+            setup.config = SimulationConfig::new(&[2; 4], 60.0);
+            setup.founders = founders.into();
+        });
+        let commits = Commits::start(&mut scenario.simulation, &scenario.client, gateway, 20);
+        let peers = if is_ingress_cut_from_gateway { &[gateway] } else { &founders[1..] };
+        cut_node_links(&mut scenario.simulation, &[B], peers);
+        cut_node_links(&mut scenario.simulation, &[A], &founders[1..]);
+        commits.assert_latencies(scenario, &[(4..30, 3 * 60 + 2 * COMMIT_MS)]);
+    }
+}
+
 #[test]
 fn requests_of_the_leaders_node_do_not_hide_a_one_way_failure_of_its_link() {
     for (gateway, cut_node, rtt_ms) in

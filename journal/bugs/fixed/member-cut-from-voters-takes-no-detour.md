@@ -1,0 +1,11 @@
+# A member that was cut off from the other voters, but not from their regions, took no detour
+
+Found by a model-run test of [an earlier fix](gateway-without-wan-refuses-home-shard.md), which was incomplete.
+
+- **Symptom:** Two links were cut, from the home voter of a region-survivable database to the other voters. No commit through that node completed. Neither did one through a remote gateway whose only working ingress it was, unless that gateway reached a known leader.
+- **Causes:** The search for a path to a failed member's region discarded that region's own ingresses. A remote gateway tried the members only once all ingresses had failed, and an ingress that reaches no leader still answers probes.
+- **Fix:** An ingress of a failed member's region relays once it has answered after the failure, so requests in a region that is cut off stay parked. Each such region is a candidate.
+  A gateway whose ingresses have all failed or stalled tries the members in its own region, and all members if the stalled ingresses are members themselves. No message changed.
+- **Cost:** If a majority of the members is down but their regions are not, a relay holds the requests of the remaining member. They end with a timeout, as those of remote gateways do, and not with `has no reachable leader`.
+- **Limit:** A gateway in a region without a member still waits if an ingress without a replica answers it, but reaches no majority. Otherwise the outage of a shard would connect every gateway to its members.
+- **Tests:** `member_that_is_cut_from_the_other_members_commits_through_their_regions` and `gateway_whose_ingresses_reach_no_leader_commits_through_a_member` in the simulator's `paths.rs`.
