@@ -18,6 +18,7 @@ const NEAR: RegionId = RegionId(3);
 const REMOTE_GATEWAY: NodeId = NodeId::new(REMOTE, 3);
 /// The first ingress of `REMOTE_GATEWAY`. It has no replica.
 const INGRESS: NodeId = GATEWAY;
+const REMOTE_MEMBERS: [NodeId; 2] = [NodeId::new(REMOTE, 0), NodeId::new(RegionId(2), 0)];
 const RTTS_MS: [[f64; 4]; 4] = [
     [0.0, 235.0, 150.0, 70.0],
     [235.0, 0.0, 170.0, 177.0],
@@ -218,27 +219,37 @@ fn member_that_is_cut_from_the_other_members_commits_through_their_regions() {
         let commits = Commits::start(&mut scenario.simulation, &scenario.client, gateway, 20);
         let other_members = Vec::from_iter(founders.into_iter().filter(|&member| member != gateway));
         cut_node_links(&mut scenario.simulation, &[gateway], &other_members);
-        commits.assert_latencies(scenario, &[(6..30, 70 + 2 * DIRECT_RTT_MS + 2 * COMMIT_MS)]);
+        // The longest path has a round trip each to the relay, to the home region, to the leader, and to its follower.
+        commits.assert_latencies(scenario, &[(4..30, 3 * DIRECT_RTT_MS + 177 + COMMIT_MS)]);
     }
+}
+
+/// Commits through `gateway` while the home member `A` is cut from the other members, and its neighbor `B` from
+/// `peers_of_neighbor`. Region 3 has no member.
+fn assert_commits_bypass_ingresses(gateway: NodeId, peers_of_neighbor: &[NodeId]) {
+    let mut scenario = Scenario::start(|setup| {
+        setup.config = SimulationConfig::new(&[2; 4], 60.0);
+        setup.founders = [&[A], &REMOTE_MEMBERS[..]].concat();
+    });
+    let commits = Commits::start(&mut scenario.simulation, &scenario.client, gateway, 20);
+    cut_node_links(&mut scenario.simulation, &[A], &REMOTE_MEMBERS);
+    cut_node_links(&mut scenario.simulation, &[B], peers_of_neighbor);
+    commits.assert_latencies(scenario, &[(4..30, 3 * 60 + 2 * COMMIT_MS)]);
 }
 
 #[test]
 fn gateway_whose_ingresses_reach_no_leader_commits_through_a_member() {
-    let founders = [A, NodeId::new(REMOTE, 0), NodeId::new(RegionId(2), 0)];
-    // The region of the first gateway has a member, and that of the second has none.
-    for (gateway, is_ingress_cut_from_gateway) in
-        [(NodeId::new(REMOTE, 1), true), (NodeId::new(REMOTE, 1), false), (NodeId::new(RegionId(3), 1), true)]
-    {
-        let mut scenario = Scenario::start(|setup| {
-            setup.config = SimulationConfig::new(&[2; 4], 60.0);
-            setup.founders = founders.into();
-        });
-        let commits = Commits::start(&mut scenario.simulation, &scenario.client, gateway, 20);
-        let peers = if is_ingress_cut_from_gateway { &[gateway] } else { &founders[1..] };
-        cut_node_links(&mut scenario.simulation, &[B], peers);
-        cut_node_links(&mut scenario.simulation, &[A], &founders[1..]);
-        commits.assert_latencies(scenario, &[(4..30, 3 * 60 + 2 * COMMIT_MS)]);
+    for gateway in [NodeId::new(REMOTE, 1), NodeId::new(RegionId(3), 1)] {
+        assert_commits_bypass_ingresses(gateway, &[gateway]);
     }
+    assert_commits_bypass_ingresses(NodeId::new(REMOTE, 1), &REMOTE_MEMBERS);
+}
+
+/// An open bug: see `journal/bugs/open/stalled-ingress-hides-remote-members.md`.
+#[test]
+#[should_panic(expected = "left == right")]
+fn gateway_in_a_region_without_a_member_bypasses_a_stalled_ingress_without_a_replica() {
+    assert_commits_bypass_ingresses(NodeId::new(RegionId(3), 1), &REMOTE_MEMBERS);
 }
 
 #[test]
