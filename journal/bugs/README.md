@@ -11,6 +11,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [`restore --keep-tokens` drops a database's own tokens if the backup has another creation time and no id](open/creation-time-without-id-drops-own-token.md)
 - [A region that is cut off stops answering eventual reads from its own replica](open/cut-off-region-loses-eventual-reads.md)
 - [A delayed `PUT` creates a deleted database again](open/delayed-creation-undoes-deletion.md)
+- [A deletion that is delayed after its wait for backups discards later commits](open/delayed-deletion-outlasts-closure.md)
 - [A shard loses its leader if a second disk fills during the handover from a full one](open/disk-fills-during-handover.md)
 - [A string id from a backup of `08ba9a9b` or earlier does not return its outcome after a restore](open/earlier-backup-lacks-outcomes.md)
 - [Deno before 2.7.14 can send the token of a loopback URL to `HTTP_PROXY`](open/earlier-deno-proxies-loopback-token.md)
@@ -50,6 +51,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A restore starts below a source whose skip it cannot see](open/restore-starts-below-unseen-skip.md)
 - [An id can repeat after the catalog has lost commits](open/resumed-catalog-repeats-ids.md)
 - [Before the finalization, the retirement of a move's source loses the database](open/retired-source-loses-target-before-finalization.md)
+- [A follower that returns after an accepted loss deletes its last commits](open/returned-follower-drops-its-last-commits.md)
 - [`restore --keep-tokens` in a new cluster revives a token that was revoked after the backup's end](open/revocation-after-backup-is-lost.md)
 - [A saturated gateway can take over a second to refuse a commit](open/saturated-gateway-refuses-late.md)
 - [A bundle of 1,000 scores needs up to 270 MB of free space](open/scores-reserve-worst-case.md)
@@ -125,6 +127,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [On a limited link, eight concurrent moves all aborted](fixed/concurrent-moves-abort-on-limited-link.md)
 - [`cluster confirm` succeeded after an interrupted rotation](fixed/confirm-after-interrupted-rotation.md)
 - [A `token confirm` on a node with an old image locked the current admin token out of every node](fixed/confirmation-on-image-locks-out-admin.md)
+- [`cluster confirm` did not wait for the comparison after a loss on a shard alone](fixed/confirmation-skips-comparison-after-shard-loss.md)
 - [A power loss undid a confirmed rotation](fixed/confirmed-rotation-not-durable.md)
 - [A control shard grew and shrank through four voters, so the loss of one zone ended it](fixed/control-shard-resizes-through-four-voters.md)
 - [Commits were refused after wrong clocks were corrected](fixed/corrected-clocks-refuse-commits.md)
@@ -158,6 +161,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A followed backup lacked the commits just before a deletion](fixed/deletion-discards-followed-commits.md)
 - [Deleting a small database below the disk reserve stopped every node](fixed/deletion-fills-low-disk.md)
 - [On a nearly full disk, deleting a quarter of the data returned no space](fixed/deletion-frees-nothing-on-low-disk.md)
+- [During a cut between regions, a deletion skipped the wait for backups, or stopped the commits](fixed/deletion-ignores-cut-between-regions.md)
 - [A deletion did not ask a former replica](fixed/deletion-omits-former-replica.md)
 - [Behind a load balancer, a Deno KV client without a watch stays on a cut-off node](fixed/deno-client-stays-on-cut-off-node.md)
 - [Sequential calls from Deno over HTTP/2 took 45 ms](fixed/deno-delayed-acknowledgment.md)
@@ -270,6 +274,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A token's idle streams excluded its commits](fixed/idle-streams-refuse-commits.md)
 - [Idle streams excluded large gRPC commits](fixed/idle-streams-refuse-large-grpc-commits.md)
 - [Images from before `add-region` resumed beside the added region](fixed/image-before-added-region.md)
+- [A source on images from before the finalization committed to a moved database](fixed/image-before-finalization-skips-route-confirmation.md)
 - [A region on machine images accepted a revoked token although it reached a region that knew the revocation](fixed/images-ignore-fences-of-third-region.md)
 - [Drained nodes on machine images served a second history](fixed/images-of-drained-nodes-commit.md)
 - [An import accepted stale replies of KV Connect](fixed/import-accepts-stale-source.md)
@@ -384,6 +389,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A loss went unreported if the lost history had skipped more terms](fixed/lost-history-term-exceeds-skip.md)
 - [A later database got the incarnation and revision of a lost one](fixed/lost-incarnation-is-issued-again.md)
 - [A node without a quorum refused its metrics to a monitor token, so the alerts for a lost quorum could not fire](fixed/lost-quorum-hides-metrics.md)
+- [`restore --keep-tokens` dropped the tokens of a restored database that its shard had lost](fixed/lost-restored-database-drops-token.md)
 - [A secret became valid again after the catalog had lost its revocation](fixed/lost-revocation-revives-secret.md)
 - [Requests waited for an activation that the target had lost](fixed/lost-target-holds-requests.md)
 - [After a start on machine images, a later ordinary restart stopped the shard](fixed/lost-watermark-stops-resumed-shard.md)
@@ -441,6 +447,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [After `--accept-data-loss` had reached only one old disk, no later override resumed the shard](fixed/override-reaches-one-voter.md)
 - [`--accept-data-loss` could not resume a shard from disks that preceded the move of a replica](fixed/override-refuses-earlier-membership.md)
 - [`force-recovery` ignored a replica that waited only for its remote watermark](fixed/override-skips-watermark-wait.md)
+- [An override without a catalog left the surviving databases unreadable](fixed/override-without-catalog-locks-databases.md)
 - [An oversized gRPC retry got the final error `invalid`](fixed/oversized-grpc-retry-is-final.md)
 - [Overwritten large values took five times their size](fixed/overwritten-blobs-exceed-bound.md)
 - [A token that recreated its database got a final 403 from a lagging node](fixed/own-recreation-denied.md)
@@ -489,6 +496,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [After a loss of the catalog, a recreation makes a backup record a database that never existed](fixed/recreation-after-loss-invents-deletion.md)
 - [A retry got an erased value after a deletion and a creation](fixed/recreation-releases-erased-outcome.md)
 - [A gRPC reflection stream kept answering after its token was revoked](fixed/reflection-stream-outlives-token.md)
+- [A refused `restore` turned a lost database into an empty one that served clients](fixed/refused-restore-creates-empty-lost-database.md)
 - [A region whose time was an hour behind the catalog's could not write to it](fixed/region-behind-catalog-cannot-write.md)
 - [`init` founded a region of one node with only a notice](fixed/region-of-one-node-needs-no-declaration.md)
 - [An outage of one region makes a TypeScript client's range reads fail in healthy databases](fixed/region-outage-blocks-local-range-reads.md)
@@ -584,6 +592,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [On Deno with TLS, every retry used the same silent connection](fixed/retries-reuse-silent-connection.md)
 - [Retries for one unavailable database kept other calls from leaving a dead gateway](fixed/retry-budget-starves-other-databases.md)
 - [A retry with a large outcome was refused as `overloaded`](fixed/retry-refused-as-overloaded.md)
+- [A lost region that returned after `add-region` corrupted the round-trip times](fixed/returned-region-corrupts-rtt-matrix.md)
 - [A node that was down while its peers were replaced never rejoins, even with a current spec.json](fixed/returning-node-ignores-current-spec.md)
 - [A revocation aborted a move that a valid token had also requested](fixed/revocation-aborts-move-of-valid-token.md)
 - [The streams of an unreachable shard were silent for 15 s, and outlived a revocation by 10 s](fixed/revoked-stream-outlives-bound.md)
