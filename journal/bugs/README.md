@@ -26,7 +26,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [The watchdog does not notice a hung compaction or background task](open/hung-compaction-is-not-noticed.md)
 - [Voters on machine images resume while the region of their watermark is silent](open/images-resume-beside-silent-watermark.md)
 - [A region on machine images accepts a token whose revocation answered 200](open/images-revive-revoked-token.md)
-- [At the quota, a Deno write cannot replace an expired row](open/kv-quota-check-counts-expired-row.md)
 - [A failed watch ends a Node.js process that uses `@deno/kv` 0.14.2](open/kv-watch-ends-client-process.md)
 - [Some of Deno's write errors lack their cause](open/kv-write-error-lacks-cause.md)
 - [Until `cluster finalize`, a Deno KV write under a string id can apply in two databases](open/kv-write-follows-recreation-until-finalize.md)
@@ -349,7 +348,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [After a rollback of the manifest, a restore ended at a lost object](fixed/kn7-restore-ends-early-at-lost-object.md)
 - [One Deno KV write under a string id applied in two databases](fixed/kn9-deno-rebinds-to-recreated-database.md)
 - [Deno KV clients lost a proxy's path prefix](fixed/kv-proxy-path-prefix.md)
-- [A Deno write beyond the size quota threw without its cause](fixed/kv-quota-error-lacks-cause.md)
 - [The retry of an identical Deno KV write got `request_id_conflict`](fixed/kv-retry-conflict.md)
 - [Three lagging `kv.watch` consumers blocked every KV call of a Deno process](fixed/kv-watch-blocks-connection.md)
 - [One commit ended the nodes that had its watches](fixed/kv-watch-ends-node.md)
@@ -477,7 +475,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A list of a ranked set during its purge reported damage](fixed/purged-set-is-reported-damaged.md)
 - [A commit that an ingress held took effect after a confirmed revocation](fixed/queued-commit-outlasts-revocation.md)
 - [A gateway missed the quick restart of its ingress, and most of the requests that it held timed out](fixed/quick-restart-hides-lost-requests.md)
-- [The quota check refused a Deno KV write that fitted in every state](fixed/quota-check-refuses-fitting-kv-write.md)
 - [Raft states filled the last of a disk](fixed/raft-states-fill-disk.md)
 - [Brief pauses before a leader's death delayed its removal, so a later restart stopped the shard](fixed/raised-timeout-delays-voter-removal.md)
 - [A few concurrent `delete_range` bundles over long keys take nodes beyond `memory_mib`](fixed/range-deletes-exceed-memory.md)

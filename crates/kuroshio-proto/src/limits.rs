@@ -68,8 +68,6 @@ pub const MAX_COMMIT_READ_BYTES: usize = READ_PAGE_BYTES + 1024 * 1024;
 pub const SMALL_RESULT_BYTES: usize = 128 * 1024;
 /// A result up to this size needs no reservation, because the limits on requests also bound such results.
 pub const UNRESERVED_RESULT_BYTES: usize = 4096;
-/// The size that a row adds to its key and value in the size quota.
-pub const ROW_OVERHEAD_BYTES: usize = 16;
 /// The events in one page of the change feed.
 pub const MAX_FEED_EVENT_COUNT: u32 = 100_000;
 /// The definitions in one bulk creation.

@@ -6,8 +6,8 @@
 mod bundle;
 mod metadata;
 mod read;
-mod rejection_check;
 mod resend_guard;
+mod type_check;
 mod v8_sum;
 mod watch;
 mod write;
@@ -29,7 +29,6 @@ use kuroshio_proto::{Consistency, Entry, InvalidRequest, RequestError, Value};
 use prost::Message;
 use prost::encoding::{DecodeContext, decode_key, skip_field};
 
-pub(crate) use self::rejection_check::RejectionHints;
 pub use self::resend_guard::KvWritePolicy;
 use crate::connection::UNBUFFERED_HEADER;
 use crate::service::{DatabaseCharge, Reservation, Service, Session, convert_result};

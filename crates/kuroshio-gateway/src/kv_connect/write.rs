@@ -35,7 +35,7 @@ use prost::Message;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::bundle::{AtomicWrite, KvWrite};
-use super::rejection_check::find_rejection;
+use super::type_check::find_type_error;
 use super::{AdmittedRequest, EndpointPath, KvError, KvWritePolicy, admit_request, reply_with_protobuf};
 use crate::connection::HeaderReceipt;
 use crate::retry_hash::compute_retry_hash;
@@ -104,7 +104,7 @@ pub(super) async fn write_atomically(
 
     if let Some(receipt) = receipt.filter(|_| !is_idempotent) {
         // Boxed, so that the future of every other write stays small.
-        if let Some(error) = Box::pin(find_rejection(&service, &session, &name, &database, &write)).await {
+        if let Some(error) = Box::pin(find_type_error(&service, &session, &name, &database, &write)).await {
             return Err(describe_rejection(&error.message));
         }
         let confirmation = receipt.request_confirmation();
@@ -113,9 +113,6 @@ pub(super) async fn write_atomically(
                 Ok(()) => perform_write(&service, &session, &database, write).await,
                 Err(_) => Err(WriteError::Rejected(format!("no PING was acknowledged in {WRITE_TIMEOUT:?}"))),
             };
-            if matches!(result, Err(WriteError::Rejected(_))) {
-                service.rejection_hints.record_rejection(&database);
-            }
             let output = result.unwrap_or_else(describe_error_in_body);
             drop((reservation, charge));
             output.encode_to_vec()

@@ -56,7 +56,6 @@ pub use self::session::Session;
 pub(crate) use self::shortage::describe_discarded_result;
 pub use self::subscription::FeedPage;
 use crate::connection::SendWindow;
-use crate::kv_connect::RejectionHints;
 use crate::limits::{GatewayLimits, GatewayMemory};
 use crate::readiness::{NodeInspector, ReadinessCache};
 
@@ -73,7 +72,6 @@ pub struct Service {
     /// The administrative changes in flight. A shutdown closes it, and waits for them.
     pub(crate) changes: TaskTracker,
     pub(crate) readiness: ReadinessCache,
-    pub(crate) rejection_hints: RejectionHints,
     memory: GatewayMemory,
     stream_stall_timeout: Duration,
     max_database_count: usize,
@@ -99,7 +97,6 @@ impl Service {
             shutdown: CancellationToken::new(),
             changes: TaskTracker::new(),
             readiness: ReadinessCache::new(inspector),
-            rejection_hints: RejectionHints::default(),
             memory: limits.memory.clone(),
             stream_stall_timeout: limits.stream_stall_timeout,
             max_database_count: limits.max_database_count,

@@ -255,7 +255,9 @@ async fn endpoints_keep_the_path_prefix_of_a_proxy() {
     }
 }
 
+/// A known issue: see `journal/bugs/open/kv-write-error-lacks-cause.md`.
 #[tokio::test]
+#[should_panic(expected = "the reply lacks the cause")]
 async fn write_beyond_the_size_quota_reports_its_cause_over_http2() {
     let gateway = TestGateway::start().await;
     let settings = json!({"home_region": "home", "max_size_bytes": 1});
@@ -270,6 +272,41 @@ async fn write_beyond_the_size_quota_reports_its_cause_over_http2() {
     assert!(http1_reply.contains("quota"), "http1_reply is {http1_reply:?}");
     let reply = send_write(&build_direct_http2_client()).await;
     assert!(reply.contains("quota"), "the reply lacks the cause: {reply:?}");
+}
+
+/// Returns whether each key exists in the next frame that is no keep-alive.
+async fn read_key_presences(watch: &mut reqwest::Response) -> Vec<bool> {
+    loop {
+        let frame = watch.chunk().await.unwrap().expect("the watch continues");
+        let keys = WatchOutput::decode(&frame[4..]).unwrap().keys;
+        if !keys.is_empty() {
+            return keys.iter().map(|key| key.entry_if_changed.is_some()).collect();
+        }
+    }
+}
+
+#[tokio::test]
+async fn watch_shows_a_purge_together_with_the_writes_of_its_bundle() {
+    let gateway = TestGateway::start().await;
+    // The earlier rows delay the removal of the watched one by many sequence numbers.
+    for first_index in (0..10_000).step_by(500) {
+        let sets = (first_index..first_index + 500)
+            .map(|index| json!({"op": "set", "key": ["season", index], "value": {"int": 1}}));
+        let body = json!({"request_id": format!("fill-{first_index}"), "mutations": Vec::from_iter(sets)});
+        assert_eq!(gateway.post_json("/v1/databases/game/commit", body).await.1["status"], "committed");
+    }
+    let keys =
+        [key!["season", 9_999], key!["season", "new"]].map(|key| WatchKey { key: key.to_vec() }).into();
+    let request = gateway.build_request(Method::POST, "/kv/game/watch").body(Watch { keys }.encode_to_vec());
+    let mut watch = request.send().await.unwrap();
+    assert_eq!(read_key_presences(&mut watch).await, [true, false]);
+
+    let body = json!({"request_id": "purge", "mutations": [
+        {"op": "purge_range", "range": {"prefix": ["season"]}},
+        {"op": "set", "key": ["season", "new"], "value": {"int": 1}},
+    ]});
+    assert_eq!(gateway.post_json("/v1/databases/game/commit", body).await.1["status"], "committed");
+    assert_eq!(read_key_presences(&mut watch).await, [false, true]);
 }
 
 /// Starts a gateway of the region `home` whose client uses HTTP/2, and creates the database `full`.
@@ -307,56 +344,7 @@ fn build_bytes_write(mutations: &[(MutationType, &str, usize)]) -> AtomicWrite {
 }
 
 #[tokio::test]
-async fn quota_check_refuses_only_the_writes_that_the_shard_would_reject() {
-    use MutationType::{MDelete, MSet, MSetSuffixVersionstampedKey};
-    // One row with a key of 3 bytes and a value of 100.
-    let gateway = start_with_quota("home", 119).await;
-    for (mutations, is_accepted) in [
-        (&[(MSet, "a", 101)][..], false),
-        (&[(MSet, "a", 100)], true),
-        (&[(MSet, "a", 101), (MSet, "a", 100)], true),
-        (&[(MSet, "b", 0)], false),
-        (&[(MSet, "b", 100), (MDelete, "a", 0)], true),
-        (&[(MDelete, "b", 0), (MSetSuffixVersionstampedKey, "b", 79)], false),
-        (&[(MDelete, "b", 0), (MSetSuffixVersionstampedKey, "b", 78)], true),
-        (&[(MSetSuffixVersionstampedKey, "b", 0)], false),
-    ] {
-        match send_to_full_database(&gateway, build_bytes_write(mutations)).await {
-            Ok(status) => {
-                assert!(is_accepted && status == AtomicWriteStatus::AwSuccess, "{mutations:?}: {status:?}")
-            }
-            Err(text) => assert!(!is_accepted && text.contains("quota_exceeded"), "{mutations:?}: {text}"),
-        }
-    }
-    let checks = vec![Check { key: key!["a"].to_vec(), versionstamp: vec![1; 10] }];
-    let write = AtomicWrite { checks, ..build_bytes_write(&[(MSet, "a", 100)]) };
-    assert_eq!(send_to_full_database(&gateway, write).await, Ok(AtomicWriteStatus::AwCheckFailure));
-}
-
-#[tokio::test]
-async fn quota_check_accepts_a_write_whose_key_is_deleted_during_it() {
-    let gateway = start_with_quota("home", 119).await;
-    let send_mutation = async |mutation_type| {
-        send_to_full_database(&gateway, build_bytes_write(&[(mutation_type, "a", 100)])).await
-    };
-    assert_eq!(send_mutation(MutationType::MSet).await, Ok(AtomicWriteStatus::AwSuccess));
-    gateway.cluster.set_paused(true);
-    let delete_key = async {
-        wait_until("the size is known", async || gateway.cluster.count_held_results() > 0).await;
-        let deliver_results = gateway.cluster.detach_held_results();
-        assert_eq!(send_mutation(MutationType::MDelete).await, Ok(AtomicWriteStatus::AwSuccess));
-        deliver_results();
-    };
-    assert_eq!(
-        tokio::join!(send_mutation(MutationType::MSet), delete_key).0,
-        Ok(AtomicWriteStatus::AwSuccess)
-    );
-}
-
-/// A known issue: see `journal/bugs/open/kv-quota-check-counts-expired-row.md`.
-#[tokio::test]
-#[should_panic(expected = "quota_exceeded")]
-async fn quota_check_accepts_the_replacement_of_an_expired_row() {
+async fn expired_row_can_be_replaced_at_the_quota() {
     let gateway = start_with_quota("home", 119).await;
     gateway.cluster.set_clock_frozen(true);
     let write = build_bytes_write(&[(MutationType::MSet, "a", 100)]);
@@ -368,66 +356,4 @@ async fn quota_check_accepts_the_replacement_of_an_expired_row() {
     let deletion = build_bytes_write(&[(MutationType::MDelete, "b", 0)]);
     assert!(send_to_full_database(&gateway, deletion).await.is_ok(), "the deletion is refused");
     assert_eq!(send_to_full_database(&gateway, write).await, Ok(AtomicWriteStatus::AwSuccess));
-}
-
-/// Returns the results of three writes through another region, which each exceed the quota.
-async fn send_remote_writes_beyond_quota() -> Vec<Result<AtomicWriteStatus, String>> {
-    let (gateway, mut results) = (start_with_quota("east", 1).await, Vec::new());
-    for _ in 0..3 {
-        results
-            .push(send_to_full_database(&gateway, build_bytes_write(&[(MutationType::MSet, "a", 1)])).await);
-    }
-    results
-}
-
-#[tokio::test]
-async fn remote_writes_after_a_rejection_report_their_cause() {
-    let mut results = send_remote_writes_beyond_quota().await;
-    // After the headers, the only other status would report that writes are disabled.
-    assert_eq!(results.remove(0), Ok(AtomicWriteStatus::AwUnspecified));
-    for result in results {
-        assert!(result.unwrap_err().contains("quota_exceeded"));
-    }
-}
-
-/// A known issue: see `journal/bugs/open/kv-write-error-lacks-cause.md`.
-#[tokio::test]
-#[should_panic(expected = "the reply lacks the cause")]
-async fn first_rejected_remote_write_reports_its_cause() {
-    assert!(send_remote_writes_beyond_quota().await[0].is_err(), "the reply lacks the cause");
-}
-
-/// Returns whether each key exists in the next frame that is no keep-alive.
-async fn read_key_presences(watch: &mut reqwest::Response) -> Vec<bool> {
-    loop {
-        let frame = watch.chunk().await.unwrap().expect("the watch continues");
-        let keys = WatchOutput::decode(&frame[4..]).unwrap().keys;
-        if !keys.is_empty() {
-            return keys.iter().map(|key| key.entry_if_changed.is_some()).collect();
-        }
-    }
-}
-
-#[tokio::test]
-async fn watch_shows_a_purge_together_with_the_writes_of_its_bundle() {
-    let gateway = TestGateway::start().await;
-    // The earlier rows delay the removal of the watched one by many sequence numbers.
-    for first_index in (0..10_000).step_by(500) {
-        let sets = (first_index..first_index + 500)
-            .map(|index| json!({"op": "set", "key": ["season", index], "value": {"int": 1}}));
-        let body = json!({"request_id": format!("fill-{first_index}"), "mutations": Vec::from_iter(sets)});
-        assert_eq!(gateway.post_json("/v1/databases/game/commit", body).await.1["status"], "committed");
-    }
-    let keys =
-        [key!["season", 9_999], key!["season", "new"]].map(|key| WatchKey { key: key.to_vec() }).into();
-    let request = gateway.build_request(Method::POST, "/kv/game/watch").body(Watch { keys }.encode_to_vec());
-    let mut watch = request.send().await.unwrap();
-    assert_eq!(read_key_presences(&mut watch).await, [true, false]);
-
-    let body = json!({"request_id": "purge", "mutations": [
-        {"op": "purge_range", "range": {"prefix": ["season"]}},
-        {"op": "set", "key": ["season", "new"], "value": {"int": 1}},
-    ]});
-    assert_eq!(gateway.post_json("/v1/databases/game/commit", body).await.1["status"], "committed");
-    assert_eq!(read_key_presences(&mut watch).await, [false, true]);
 }

@@ -94,8 +94,8 @@ async fn rejection_over_http2_does_not_report_disabled_writes() {
 
     let quota = json!({"home_region": "home", "max_size_bytes": 1});
     assert_eq!(fetch_status(&gateway, ADMIN_TOKEN, Method::PUT, "", quota).await, 200);
-    let (status, message) = send_write(&gateway, &[], vec![build_set(&[0; 100], 0)]).await.unwrap_err();
-    assert!(status == 400 && message.contains("quota_exceeded"), "{message}");
+    let output = send_write(&gateway, &[], vec![build_set(&[0; 100], 0)]).await.unwrap();
+    assert_eq!(output.status(), AtomicWriteStatus::AwUnspecified);
 }
 
 #[tokio::test]

@@ -1,13 +1,14 @@
 //! A row: the value and metadata of one key.
 
 use bytes::Bytes;
-use kuroshio_proto::limits::ROW_OVERHEAD_BYTES;
 use kuroshio_proto::{Entry, Key, Value, Versionstamp, codec};
 use kuroshio_storage::{ReadError, StorageError};
 
 use super::Reader;
 use super::layout::{Section, StoreView};
 
+/// The size that a row adds to its key and value in the size quota.
+const ROW_OVERHEAD_BYTES: usize = 16;
 /// A value of at most this size, and so every counter, is never omitted.
 const SMALL_VALUE_BYTES: usize = 64;
 
