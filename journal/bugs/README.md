@@ -58,6 +58,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [An image from when one node of an earlier release was the whole cluster leads alone](open/sole-voter-image-leads-alone.md)
 - [A restarted sole voter serves nothing during an outage of the catalog](open/sole-voter-waits-for-catalog.md)
 - [A node that has missed a removal accepts the removed node](open/stale-node-trusts-removed-node.md)
+- [A gateway in a region without a member waits while its ingresses answer but reach no majority](open/stalled-ingress-hides-remote-members.md)
 - [The successor of a slow leader refuses calls that the former leader has received](open/successor-refuses-backlog-of-slow-leader.md)
 - [A sudden load on one database is refused until its read replicas have loaded](open/sudden-reads-are-refused.md)
 - [A reply can take longer than 10 s during a large transfer between nodes](open/transfer-outlasts-request-timeout.md)
@@ -241,6 +242,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A foreign file ended a node during a flush or a compaction](fixed/foreign-file-ends-flush.md)
 - [A foreign file on one disk made its shards refuse all removals](fixed/foreign-file-refuses-removals.md)
 - [A node did not start on a disk that a foreign file had filled](fixed/full-disk-prevents-start.md)
+- [A node with a full disk logged "cannot pause or resume the compactions" 20 times a second](fixed/full-disk-repeats-compaction-warning.md)
 - [With two full disks, the follower begins a snapshot and aborts](fixed/full-follower-aborts-on-snapshot.md)
 - [A leader with a full disk kept its leadership](fixed/full-leader-blocks-catalog.md)
 - [A burst, stall or failover that filled a leader's memory was refused](fixed/full-leader-queue-refuses.md)
@@ -398,6 +400,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A read of over 512 rank queries and a few keys fails with `timeout` within milliseconds](fixed/many-rank-queries-time-out-at-once.md)
 - [An SDK's retry executed in a later database through a node that was down during the deletion](fixed/marked-retry-passes-restarted-gateway.md)
 - [A message of up to 128 KiB never crossed a link whose queue was smaller than the message](fixed/medium-message-never-crosses-limited-link.md)
+- [A member that was cut off from the other voters, but not from their regions, took no detour](fixed/member-cut-from-voters-takes-no-detour.md)
 - [The migration of the store filled a healthy disk](fixed/migration-exceeds-reserve.md)
 - [The creation of a missing database issued its sequence numbers again](fixed/missing-database-reissues-numbers.md)
 - [One tenant's calls to missing databases got another tenant's commits refused](fixed/missing-names-refuse-other-tenants.md)

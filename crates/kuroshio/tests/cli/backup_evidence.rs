@@ -59,30 +59,34 @@ async fn lost_object_is_named_although_the_manifest_does_not_count_it() {
         let location = build_path(&cluster, name);
         let (backup, manifest_path) =
             (format!("backup {selection} --to {location}"), format!("{location}/manifest.json"));
-        let (mut manifests, mut sequences) = (Vec::new(), Vec::new());
+        let (mut manifests, mut sequences, mut start_indexes) = (Vec::new(), Vec::new(), Vec::new());
         for _ in 0..4 {
             sequences.push(push_value(&database).await);
+            // A run of `--all` can store a second object, without a commit.
+            start_indexes.push(list_objects(&location, "feed-").len());
             run_json_command(&cluster, &backup).await;
             manifests.push(fs::read(&manifest_path).unwrap());
         }
         fs::write(&manifest_path, &manifests[0]).unwrap();
         let paths = list_objects(&location, "feed-");
         // An earlier release writes no receipts, so only a later object shows the loss.
-        for (path, has_receipts) in [(&paths[paths.len() - 1], true), (&paths[paths.len() - 2], false)] {
+        for (lost_paths, has_receipts) in
+            [(&paths[start_indexes[3]..], true), (&paths[start_indexes[2]..start_indexes[3]], false)]
+        {
             if !has_receipts {
                 list_objects(&location, "receipt-").iter().for_each(|path| fs::remove_file(path).unwrap());
             }
-            let (content, restore) =
-                (fs::read(path).unwrap(), format!("restore copy --source game --from {location}"));
-            fs::remove_file(path).unwrap();
+            let contents = Vec::from_iter(lost_paths.iter().map(|path| fs::read(path).unwrap()));
+            let restore = format!("restore copy --source game --from {location}");
+            lost_paths.iter().for_each(|path| fs::remove_file(path).unwrap());
             for command_line in [&restore, &format!("{restore} --sequence {}", sequences[3]), &backup] {
                 assert_failure(
                     &run_command(&cluster, command_line).await,
-                    &format!("{} is missing", get_file_name(path)),
+                    &format!("{} is missing", get_file_name(&lost_paths[0])),
                 );
             }
             restore_copy(&cluster, &location, &format!("--source game --sequence {}", sequences[1])).await;
-            fs::write(path, content).unwrap();
+            lost_paths.iter().zip(contents).for_each(|(path, content)| fs::write(path, content).unwrap());
         }
     }
 }
