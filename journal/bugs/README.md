@@ -40,6 +40,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A move is aborted near a disk's reserve, and never finishes beside faster writes](open/move-is-aborted.md)
 - [A burst of batched or HTTP/2 calls beyond a gateway's memory share is refused to clients without an SDK](open/multiplexed-burst-is-refused.md)
 - [A burst at the start of an outage gets the same token's large requests refused](open/outage-burst-refuses-large-requests.md)
+- [With one paused node, a deletion discards commits that running followers lack](open/paused-node-voids-backup-wait.md)
 - [After pauses of its leader, a shard that spans regions needs over a second for a failover](open/pauses-delay-failover.md)
 - [Concurrent `delete_range` bundles over long keys sometimes exceed `memory_mib`](open/range-deletes-still-exceed-memory.md)
 - [A member whose row an earlier release removed still counts in the ranks below it](open/removed-member-counts-in-ranks.md)
@@ -54,6 +55,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [`restore --keep-tokens` in a new cluster revives a token that was revoked after the backup's end](open/revocation-after-backup-is-lost.md)
 - [A saturated gateway can take over a second to refuse a commit](open/saturated-gateway-refuses-late.md)
 - [A bundle of 1,000 scores needs up to 270 MB of free space](open/scores-reserve-worst-case.md)
+- [A poller with a small limit throttles other pollers of the same backlog](open/small-poll-throttles-other-readers.md)
 - [A deleted database keeps its disk space during the snapshot of another shard](open/snapshot-retains-deleted-records.md)
 - [An image from when one node of an earlier release was the whole cluster leads alone](open/sole-voter-image-leads-alone.md)
 - [A restarted sole voter serves nothing during an outage of the catalog](open/sole-voter-waits-for-catalog.md)

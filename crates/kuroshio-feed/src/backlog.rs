@@ -169,11 +169,14 @@ impl FeedHub {
             max_bytes.saturating_sub(self.memory.pages.get_reserved_bytes()) / RESERVED_FEED_PAGE_BYTES
         };
         let mut backlog = self.backlog.lock();
+        let is_read = |page: &Arc<BacklogPage>| page.get_end_sequence() == after.sequence;
+        // A poller that takes whole pages always finds the next one in flight, so the previous one gives the size of the events.
+        let read_page = backlog.iter_fetches(feed).filter_map(Fetch::get_page).find(is_read);
+        let mut stride = read_page.map_or(0, |page| page.estimate_stride());
         if count_free_pages() < READ_AHEAD_PAGE_COUNT {
-            let is_read = |page: Arc<BacklogPage>| page.get_end_sequence() == after.sequence;
-            backlog.remove_fetches(feed, |fetch| fetch.get_page().is_some_and(is_read));
+            backlog.remove_fetches(feed, |fetch| fetch.get_page().as_ref().is_some_and(is_read));
         }
-        let (mut free_count, mut end, mut stride) = (count_free_pages(), after.sequence, 0);
+        let (mut free_count, mut end) = (count_free_pages(), after.sequence);
         for index in 0..READ_AHEAD_PAGE_COUNT {
             let position = if index == 0 { after } else { end.into() };
             let fetches = backlog.iter_fetches(feed).filter(|fetch| fetch.may_continue(position));

@@ -10,5 +10,6 @@ Found by a model-run review of the [feed relays](../../decisions/feed-relays.md#
 - **Cost.** One event per page is transferred twice, and a reader that leaves wastes up to five pages. They start within 40% of the budget for feed pages: four on a default node, and one on the smallest, where it can take over half of the budget while it is read. The leader answers one more small query per child.
   Polls with a `wait_ms` below 1,000 still read from the shard.
 - **Regression.** At first those pages had the largest size, whatever the reader's `limit`. In a model-run test, a poller with `limit=10` caused 90 times its traffic, and waited up to 8.6 s on a link of 20 Mbit/s.
-  They now have at most its `limit` (`distant_poller_with_a_small_limit_waits_for_no_large_page`).
+  They now have at most its `limit` (`distant_poller_with_a_small_limit_waits_for_no_large_page`). That ended the read-ahead for pollers, which then always found their next page in flight.
+  The previous page now gives the size of the events (`distant_poller_with_a_small_limit_gets_several_pages_per_round_trip`).
 - **Tests.** `stream_reads_ahead_only_in_a_feed_of_another_region`, and in the simulator `distant_backlog_has_several_pages_in_flight` and `steadily_late_relay_is_replaced`.

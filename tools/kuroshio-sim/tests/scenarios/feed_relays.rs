@@ -305,3 +305,34 @@ fn distant_poller_with_a_small_limit_waits_for_no_large_page() {
     }
     scenario.finish();
 }
+
+#[test]
+fn distant_poller_with_a_small_limit_gets_several_pages_per_round_trip() {
+    const POLL_COUNT: u64 = 40;
+    let mut scenario = Scenario::start(|setup| {
+        setup.config =
+            SimulationConfig { feed_page_bytes: 58 << 20, ..SimulationConfig::new(&[5, 3], RTT_MS as f64) };
+    });
+    scenario.commit_increments(400);
+    let Scenario { simulation, client, .. } = &mut scenario;
+    let hub = simulation.get_feed_hub(NodeId::new(REMOTE_REGION, 0)).unwrap();
+    let (feed, start_us) = (FeedId { route: client.get_route(), revision: 1 }, simulation.get_time_us());
+    let end = simulation.block_on(async move {
+        let mut after = FeedPosition::from(0);
+        for _ in 0..POLL_COUNT {
+            after = hub
+                .read_backlog(feed, after, &FeedFilter::default(), 5, usize::MAX)
+                .await
+                .unwrap()
+                .0
+                .position;
+        }
+        after
+    });
+    let trip_count = (simulation.get_time_us() - start_us) / (1000 * RTT_MS);
+    assert!(
+        end.sequence == 5 * POLL_COUNT && trip_count <= POLL_COUNT / 3,
+        "{end:?} took {trip_count} round trips"
+    );
+    scenario.finish();
+}
