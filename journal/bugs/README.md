@@ -36,7 +36,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Before the finalization, voters without a leader yield to an override](open/leaderless-voters-yield-before-finalization.md)
 - [A lost versionstamp passes a check once in 65,535 times](open/lost-versionstamp-passes-check.md)
 - [Many overloaded region-survivable databases get others of their shard refused](open/many-databases-delay-remote-log.md)
-- [A member that is cut off from the other voters, but not from their regions, takes no detour](open/member-cut-from-voters-takes-no-detour.md)
 - [A move is aborted near a disk's reserve, and never finishes beside faster writes](open/move-is-aborted.md)
 - [A burst of batched or HTTP/2 calls beyond a gateway's memory share is refused to clients without an SDK](open/multiplexed-burst-is-refused.md)
 - [A burst at the start of an outage gets the same token's large requests refused](open/outage-burst-refuses-large-requests.md)

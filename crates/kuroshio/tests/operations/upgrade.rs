@@ -6,7 +6,7 @@ use std::process::{Command, Output};
 use kuroshio_client::{Value, key};
 use serde_json::{Value as Json, json};
 
-use crate::common::{PROGRAM, assert_failure, run_program, wait_until};
+use crate::common::{PROGRAM, assert_failure, run_program};
 use crate::deployment::{Deployment, assert_success};
 use crate::load::Load;
 
@@ -43,27 +43,25 @@ impl Upgrade {
     async fn replace_programs(&mut self, indexes: impl IntoIterator<Item = usize>, version: u16) {
         for index in indexes {
             self.assert_no_malformed_message(index).await;
-            self.deployment.stop_node(index).await;
-            self.start_node(index, version);
-            self.deployment.wait_until_healthy().await;
-            self.load.wait_for_commits().await;
+            self.restart_node(index, version).await;
         }
+    }
+
+    async fn restart_node(&mut self, index: usize, version: u16) {
+        self.deployment.stop_node(index).await;
+        self.start_node(index, version);
+        self.deployment.wait_until_healthy().await;
+        self.load.wait_for_commits().await;
     }
 
     async fn assert_no_malformed_message(&self, index: usize) {
         let cluster = self.deployment.load_cluster_file();
-        // While its token lease has lapsed, a node serves only the health gauges.
-        let sample = wait_until("the node serves all metrics", async || {
-            let request = self.http.get(format!("{}/metrics", cluster.nodes[index].url));
-            let response = request.bearer_auth(&cluster.admin_token).send().await.unwrap();
-            let metrics = response.text().await.unwrap();
-            metrics
-                .lines()
-                .find(|line| line.starts_with("kuroshio_router_malformed_messages_total"))
-                .map(str::to_owned)
-        })
-        .await;
-        assert_eq!(sample, "kuroshio_router_malformed_messages_total 0.0", "node {index}");
+        let request =
+            self.http.get(format!("{}/metrics", cluster.nodes[index].url)).bearer_auth(&cluster.admin_token);
+        let metrics = request.send().await.unwrap().text().await.unwrap();
+        let sample =
+            metrics.lines().find(|line| line.starts_with("kuroshio_router_malformed_messages_total"));
+        assert_eq!(sample, Some("kuroshio_router_malformed_messages_total 0.0"), "node {index}");
     }
 
     fn run_finalize(&self) -> Output {
@@ -169,7 +167,9 @@ async fn run_upgrade(next_program: Option<String>) {
         .deployment
         .wait_for_problem("n1: the link to n0 is down: the peer has no protocol version in common")
         .await;
-    upgrade.replace_programs([1], NEW_VERSION).await;
+    // Without a link, that node has received no message, and serves only its health gauges.
+    upgrade.restart_node(1, NEW_VERSION).await;
+    upgrade.assert_no_malformed_message(1).await;
     assert_success(&upgrade.run_finalize());
     upgrade.assert_versions(NEW_VERSION, [NEW_VERSION; 4]);
 
