@@ -1,7 +1,8 @@
 //! Pages from the shard that the subscribers outside a window share.
 //!
 //! Subscribers start together, or fall behind together, so their positions are close. A subscriber waits for a fetch that
-//! may cover its position, and a fetched page stays for a second. Each page proves its history like a window.
+//! may cover its position, and a fetched page stays for a second. Each page proves its history like a window. A subscriber
+//! ignores the pages that a smaller `limit` than its own truncates.
 //!
 //! One page per round trip can be less than the rate of a feed in another region. So its next pages are *read ahead*.
 //! The position at which such a page starts is unknown, so it repeats the last event of its predecessor, which proves its history.
@@ -73,6 +74,8 @@ struct Fetch {
     id: u64,
     start: FeedPosition,
     limit: u32,
+    /// The `limit` of the read that started the fetch. A page that is read ahead may request fewer events, because of their size.
+    reader_limit: u32,
     result: Shared<oneshot::Receiver<PageResult>>,
 }
 
@@ -85,6 +88,12 @@ impl Fetch {
     fn get_end_sequence(&self) -> u64 {
         self.get_page()
             .map_or(self.start.sequence.saturating_add(self.limit.into()), |page| page.get_end_sequence())
+    }
+
+    /// Returns whether a read with `limit` would get no longer page from its own fetch.
+    fn satisfies_limit(&self, limit: u32) -> bool {
+        self.reader_limit >= limit.min(PAGE_EVENT_COUNT)
+            || self.get_page().is_some_and(|page| page.events.len() < self.limit as usize)
     }
 
     /// Returns whether the page has an event after `after`, or may have one when it arrives.
@@ -179,18 +188,19 @@ impl FeedHub {
         let (mut free_count, mut end) = (count_free_pages(), after.sequence);
         for index in 0..READ_AHEAD_PAGE_COUNT {
             let position = if index == 0 { after } else { end.into() };
-            let fetches = backlog.iter_fetches(feed).filter(|fetch| fetch.may_continue(position));
+            let fetches = (backlog.iter_fetches(feed))
+                .filter(|fetch| fetch.may_continue(position) && fetch.satisfies_limit(limit));
             let fetch = match fetches.max_by_key(|fetch| fetch.get_end_sequence()).cloned() {
                 Some(fetch) => fetch,
                 None if free_count == 0 || (index > 0 && stride == 0) => return index > 0,
                 None => {
                     free_count -= 1;
-                    let (start, limit) = if index == 0 {
+                    let (start, page_limit) = if index == 0 {
                         (after, limit.min(PAGE_EVENT_COUNT))
                     } else {
                         ((end - 1).into(), limit.min(stride) + 1)
                     };
-                    self.start_fetch(&mut backlog, feed, start, limit, true)
+                    self.start_fetch(&mut backlog, feed, start, page_limit, limit, true)
                 }
             };
             match fetch.get_page() {
@@ -219,9 +229,9 @@ impl FeedHub {
                 let mut backlog = self.backlog.lock();
                 let usable =
                     backlog.iter_fetches(feed).filter(|fetch| fetch.start == after || !needs_same_start);
-                let found =
-                    usable.filter(|fetch| fetch.may_continue(after)).min_by_key(|fetch| fetch.id).cloned();
-                found.unwrap_or_else(|| self.start_fetch(&mut backlog, feed, after, limit, false))
+                let usable = usable.filter(|fetch| fetch.may_continue(after) && fetch.satisfies_limit(limit));
+                let found = usable.min_by_key(|fetch| fetch.id).cloned();
+                found.unwrap_or_else(|| self.start_fetch(&mut backlog, feed, after, limit, limit, false))
             };
             // The node has stopped the task of the fetch.
             let Ok(result) = fetch.result.await else { return std::future::pending().await };
@@ -240,6 +250,7 @@ impl FeedHub {
         feed: FeedId,
         start: FeedPosition,
         limit: u32,
+        reader_limit: u32,
         is_read_ahead: bool,
     ) -> Fetch {
         backlog.fetch_count += 1;
@@ -254,7 +265,7 @@ impl FeedHub {
             hub.backlog.lock().remove_fetches(feed, |fetch| fetch.id == id);
         };
         self.host.spawn_task(run_fetch.boxed());
-        let fetch = Fetch { id, start, limit, result: receiver.shared() };
+        let fetch = Fetch { id, start, limit, reader_limit, result: receiver.shared() };
         backlog.fetches.entry(feed).or_default().push(fetch.clone());
         fetch
     }

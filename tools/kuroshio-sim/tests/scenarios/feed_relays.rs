@@ -336,3 +336,43 @@ fn distant_poller_with_a_small_limit_gets_several_pages_per_round_trip() {
     );
     scenario.finish();
 }
+
+#[test]
+fn distant_poller_with_a_small_limit_does_not_truncate_the_pages_of_another() {
+    const EVENT_COUNT: usize = 400;
+    const LARGE_LIMIT: u32 = 100;
+    // The large polls start while the first small page is in flight, or after several have arrived.
+    for head_start_count in [0, 10] {
+        let mut scenario = Scenario::start(|setup| {
+            setup.config = SimulationConfig {
+                feed_page_bytes: 58 << 20,
+                ..SimulationConfig::new(&[5, 3], RTT_MS as f64)
+            };
+        });
+        scenario.commit_increments(EVENT_COUNT);
+        let Scenario { simulation, client, .. } = &mut scenario;
+        let hub = simulation.get_feed_hub(NodeId::new(REMOTE_REGION, 0)).unwrap();
+        let feed = FeedId { route: client.get_route(), revision: 1 };
+        let large_pages = simulation.block_on(async move {
+            let poll_backlog = async |mut after: FeedPosition, limit: u32, poll_count: u64| {
+                let mut pages = Vec::new();
+                for _ in 0..poll_count {
+                    let filter = FeedFilter::default();
+                    let (page, _) = hub.read_backlog(feed, after, &filter, limit, usize::MAX).await.unwrap();
+                    pages.push(after.sequence + 1..=page.position.sequence);
+                    assert_eq!(page.events.len() as u64, page.position.sequence - after.sequence);
+                    after = page.position;
+                }
+                (after, pages)
+            };
+            let (small_start, _) = poll_backlog(0.into(), 1, head_start_count).await;
+            let (small_polls, large_polls) =
+                (poll_backlog(small_start, 1, 20), poll_backlog(0.into(), LARGE_LIMIT, 4));
+            let ((small_end, _), (_, large_pages)) = futures::join!(small_polls, large_polls);
+            assert_eq!(small_end.sequence, head_start_count + 20);
+            large_pages
+        });
+        assert_eq!(large_pages, [1..=100, 101..=200, 201..=300, 301..=400]);
+        scenario.finish();
+    }
+}
