@@ -357,24 +357,45 @@ async fn damage_after_a_time_does_not_prevent_its_restore() {
         [cluster.create_database("busy", REGION).await, cluster.create_database("quiet", REGION).await];
     let extend_backup = async |database| {
         push_value(database).await;
+        // A run can store a further object without a commit, before or after the one with it.
+        let start_index = list_objects(&location, "feed-").len();
         back_up_all(&cluster, &location).await;
-        list_objects(&location, "feed-").pop().unwrap()
+        list_objects(&location, "feed-").split_off(start_index)
     };
     extend_backup(&quiet).await;
-    let earlier_path = extend_backup(&quiet).await;
+    let earlier_paths = extend_backup(&quiet).await;
     let (state, time_ms) = (read_state(&quiet).await, wait_for_elapsed_time(&client).await);
     let later_paths = [extend_backup(&busy).await, extend_backup(&quiet).await];
     extend_backup(&quiet).await;
     let flags = format!("--source quiet --time {time_ms}");
-    for path in &later_paths {
+    for path in later_paths.iter().flatten() {
         fs::remove_file(path).unwrap();
         assert_equal_states(&restore_copy(&cluster, &location, &flags).await.0, &state);
     }
     let restore = format!("restore copy --from {location}");
     assert_failure(&run_command(&cluster, &format!("{restore} --source quiet")).await, "is missing");
-    fs::remove_file(&earlier_path).unwrap();
-    assert_failure(&run_command(&cluster, &format!("{restore} {flags}")).await, get_file_name(&earlier_path));
+    earlier_paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    let output = run_command(&cluster, &format!("{restore} {flags}")).await;
+    let error_text = String::from_utf8_lossy(&output.stderr);
+    let names_path = |path: &PathBuf| error_text.contains(&format!("{} is missing", get_file_name(path)));
+    assert!(!output.status.success() && earlier_paths.iter().any(names_path), "{error_text}");
     assert_failure(&run_command(&cluster, "db show copy").await, "does not exist");
+}
+
+#[tokio::test]
+async fn restore_has_every_commit_although_an_object_without_one_is_lost() {
+    let cluster = start_cluster().await;
+    let (database, location) =
+        (cluster.create_database("game", REGION).await, build_path(&cluster, "backup"));
+    push_value(&database).await;
+    back_up_all(&cluster, &location).await;
+    back_up_all(&cluster, &location).await;
+    let idle_path = list_objects(&location, "feed-").pop().unwrap();
+    push_value(&database).await;
+    back_up_all(&cluster, &location).await;
+    fs::remove_file(idle_path).unwrap();
+    let (restored_state, _) = restore_copy(&cluster, &location, "--source game").await;
+    assert_equal_states(&restored_state, &read_state(&database).await);
 }
 
 #[tokio::test]
