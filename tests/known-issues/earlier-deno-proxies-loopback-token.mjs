@@ -3,7 +3,11 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { createServer } from "node:http";
-import { CHECKOUT, IS_CONTROL } from "./clients_cluster.mjs";
+import path from "node:path";
+import process from "node:process";
+
+const IS_CONTROL = process.argv.includes("--control");
+const CHECKOUT = path.resolve(process.env.KUROSHIO_CHECKOUT ?? ".");
 
 async function startServer(tokens) {
   const server = createServer((request, response) => {
