@@ -15,7 +15,7 @@ are plain readings (`docs/internals/replication.md`, "Time").
 | Count a TTL from the later of the gateway's and the leader's clocks | They are no quorum of the shard, and for a local request often one clock |
 | Let the append be the round: a follower accepts a TTL only if its clock is within a margin of the commit time, and the leader stores its copy after one has | Probably safe with three voters, but [not with five](../bugs/open/ttl-commit-takes-three-round-trips.md). Every deadline grows by the margin, and any longer delay of both followers ends the epoch |
 | Run the round beside the append, and extend the deadlines afterwards if it ends late | A new leader cannot know the result, so it must find and rewrite the keys of the last entries before any reader passes a deadline |
-| A round for bundles with a TTL, and confirmation before a deadline passes | Chosen. The others were only reasoned about |
+| A round for bundles with a TTL, and confirmation before a deadline passes | Chosen. The others were only reasoned about, except that [omitting the round](../bugs/open/ttl-commit-takes-three-round-trips.md) was built later |
 
 **Mistakes.** The first version ended a round with disagreeing bounds after a timeout. With four or five voters, the answers of two correct
 followers can be far apart, so 3 of 3,000 seeds extended a TTL although all clocks were exact. A round now ends that way only after a

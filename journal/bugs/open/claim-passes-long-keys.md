@@ -6,11 +6,15 @@
 
 **Cause.** The key of a lease is 26 bytes longer than that of its entry, and no key may exceed 2,048 bytes.
 
-**Why it is open.** No fix was built.
+**Attempt.** The evaluator permitted leases of up to 2,074 bytes, and a claim then delivered a key of 2,048 bytes. The limits of requests were unchanged. Two programs of `3fea47d4` failed on that lease:
 
-| Considered | Reason against it |
+| Program | Result |
 |---|---|
-| A higher limit for the keys of leases | The released Rust SDK rejects the acknowledgment of such a key before it sends it, so its consumers would get the entry again after every lease |
-| A hash in place of the rest of the key | The consumer loses the entry's name, and an erasure cannot find the entry by its key before the claim |
+| `kuroshio commit` with the acknowledgment | `invalid_request`: "the encoded key has more than 2048 bytes". Its consumer would get the entry again after every lease |
+| `kuroshio restore` of a backup with the lease | Exit code 1: "mutations[1].key has 2074 bytes, expected at most 2048". One lease makes the whole restore fail |
+
+The released clients have that limit built in, so a higher one on the gateways would not help them. Both results are worse than the bug.
+
+**Not built.** With a hash in place of the rest of the key, the consumer loses the entry's name, and an erasure cannot find the entry by its key before the claim.
 
 **Test.** `claim_delivers_the_longest_key` in `crates/kuroshio-pipeline/src/tests/claims.rs` is expected to fail.

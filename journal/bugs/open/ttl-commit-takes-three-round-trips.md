@@ -9,7 +9,13 @@
 (`bundle_without_a_ttl_overtakes_one_that_waits_for_a_round`).
 
 **Remainder.** The deadline is part of the replicated entry, and must count from a time that is not before the request was sent. A leader whose
-clocks stopped during a pause cannot know such a time without reading another clock after the request. These options were only reasoned about:
+clocks stopped during a pause cannot know such a time without reading another clock after the request.
+
+**Attempt.** A bundle with `ttl_ms` skipped the round while the readings were current, and counted from the higher of the commit time and the last round's limit.
+The script then measured 303 ms, or two round trips, with and without `ttl_ms`. But 18 of the simulator's seeds 7000 to 7059 failed with `EarlyExpiry`, by 1 to 75 ms. All 60 pass without the change.
+A lock that ends early is worse than a round trip, so it was rejected.
+
+These options were only reasoned about:
 
 | Option | Why not |
 |---|---|
