@@ -54,7 +54,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [`restore --keep-tokens` in a new cluster revives a token that was revoked after the backup's end](open/revocation-after-backup-is-lost.md)
 - [A saturated gateway can take over a second to refuse a commit](open/saturated-gateway-refuses-late.md)
 - [A bundle of 1,000 scores needs up to 270 MB of free space](open/scores-reserve-worst-case.md)
-- [A poller with a small limit throttles other pollers of the same backlog](open/small-poll-throttles-other-readers.md)
 - [A deleted database keeps its disk space during the snapshot of another shard](open/snapshot-retains-deleted-records.md)
 - [An image from when one node of an earlier release was the whole cluster leads alone](open/sole-voter-image-leads-alone.md)
 - [A restarted sole voter serves nothing during an outage of the catalog](open/sole-voter-waits-for-catalog.md)
@@ -195,6 +194,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A database that was scanned before its first commit was restored 2^48 too high](fixed/empty-scan-inflates-restored-sequence.md)
 - [Answered feed polls leave polls behind that fill the router and refuse every tenant](fixed/ended-polls-fill-router.md)
 - [A refused `enqueue` took 24 times the memory of its body](fixed/enqueue-fields.md)
+- [With `NODE_USE_ENV_PROXY=1`, Deno sent the token of a loopback URL to `HTTP_PROXY`](fixed/env-proxy-receives-loopback-token.md)
 - [An error reply left a healthy shard marked as silent](fixed/error-reply-marks-shard-silent.md)
 - [A busy gateway discards an outcome that grows in JSON](fixed/escaped-outcome-is-discarded.md)
 - [Eventual reads failed with `timeout` after 85 ms when a database returned to a former shard](fixed/eventual-read-times-out-after-move.md)
@@ -644,6 +644,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Subscribers that stop reading stall another tenant's feed and end its read replica](fixed/slow-subscribers-stall-other-feeds.md)
 - [A false step of under 1 s made a lock expire early](fixed/small-clock-step-shortens-ttl.md)
 - [Moves of small databases filled their target](fixed/small-moves-fill-target.md)
+- [A poller with a small limit throttled other pollers of the same backlog](fixed/small-poll-throttles-other-readers.md)
 - [A rolling restart adopted a false step of under 1 s](fixed/small-step-and-restarts-shorten-ttl.md)
 - [A snapshot or a truncation hid a loss of commits from `status`](fixed/snapshot-drops-term-gaps.md)
 - [A deleted database keeps its disk space while the node sends a snapshot](fixed/snapshot-retains-deleted-database.md)

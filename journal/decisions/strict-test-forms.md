@@ -18,6 +18,7 @@ Both misses affect only latency.
 | `kuroshio verify` and the property tests drew new cases in each run | The suite gives them a fixed seed. Timing still varies |
 | Tests that permit no refusal shared the CPU with other clusters | They run alone |
 | A sleep stood for the commit of a removal | The test waits for the commit index first |
+| Two tests took the last object of a run of `backup --all` for the one with its commit. A run can store a further object before or after it, so `damage_after_a_time_does_not_prevent_its_restore` failed in 6 of 60 runs | They lose all objects of a run. It then passed 200 of 200 runs. A new test shows that the restore is whole if only the further object is lost |
 | The memory limit, the 48 s of a differential round, and the need for a disk with a page cache | Unchanged, because they are what those tests check or need |
 
 ## Review of the tests that changed after `08ba9a9b`

@@ -150,6 +150,8 @@ function createNodeSender(
       keepAlive: true,
       maxFreeSockets,
       timeout: IDLE_SOCKET_TIMEOUT_MS,
+      // Without this option, Deno takes the proxy of the environment if `NODE_USE_ENV_PROXY` is set.
+      proxyEnv: {},
     });
     if (isUnresponsive) for (const socket of Object.values(agent.freeSockets).flat()) socket.destroy();
     let request: NodeRequest | undefined;

@@ -30,27 +30,32 @@ const MIN_DENO_VERSION_WITH_NODE_HTTP = "2.7.14";
 const hasDenoNodeHttp =
   runtimeName === "Deno" && runtimeVersion.localeCompare(MIN_DENO_VERSION_WITH_NODE_HTTP, "en", { numeric: true }) >= 0;
 
-/** Returns the variable `name` in upper or else lower case, or `undefined` if Deno lacks the permission to read it. */
-function readDenoVariable(name: string): string | undefined {
-  const values = [name, name.toLowerCase()].map((variable) =>
-    Deno?.permissions?.querySync?.({ name: "env", variable }).state === "granted"
-      ? (Deno.env?.get(variable) ?? "")
-      : undefined,
+/** Returns the values of the variable `name` in upper and lower case, or `undefined` if Deno may read neither. */
+function readDenoValues(name: string): string[] | undefined {
+  const variables = [name, name.toLowerCase()].filter(
+    (variable) => Deno?.permissions?.querySync?.({ name: "env", variable }).state === "granted",
   );
-  return values[0] || values[1];
+  return variables.length > 0 ? variables.flatMap((variable) => Deno?.env?.get(variable) ?? []) : undefined;
+}
+
+/** Returns whether `network`, in CIDR notation, contains the loopback address `host`. */
+function containsAddress(network: string, host: string): boolean {
+  const [, address, prefixLength] = /^(::1|\d+(?:\.\d+){3})\/(\d+)$/.exec(network) ?? [];
+  const getPrefix = (text: string) =>
+    Math.floor(text.split(".").reduce((sum, octet) => sum * 256 + Number(octet), 0) / 2 ** (32 - Number(prefixLength)));
+  return address !== undefined && (address === host || getPrefix(address) === getPrefix(host));
 }
 
 /** Throws if the environment shows that Deno would send a request for the loopback `http` URL to a proxy. */
 export function rejectProxiedLoopback(parameter: string, { origin, hostname }: URL): void {
   if (runtimeName !== "Deno" || hasDenoNodeHttp) return;
-  const proxyVariable = ["HTTP_PROXY", "ALL_PROXY"].find(readDenoVariable);
+  const proxyVariable = ["HTTP_PROXY", "ALL_PROXY"].find((name) => readDenoValues(name)?.some(Boolean));
   const host = hostname.replace(/[[\]]/g, "");
   // The wildcard matches no IP address.
   const exemptNames = host === "localhost" ? [host, "*"] : [host];
-  const isExempt = (entry: string) =>
-    exemptNames.includes(entry) || (entry.includes("/") && entry.split(/[./]/)[0] === host.split(".")[0]);
-  const exemptions = readDenoVariable("NO_PROXY")?.split(",");
-  if (!proxyVariable || !exemptions || exemptions.some((entry) => isExempt(entry.trim()))) return;
+  const isExempt = (entry: string) => exemptNames.includes(entry) || containsAddress(entry, host);
+  const exemptions = readDenoValues("NO_PROXY");
+  if (!proxyVariable || !exemptions || exemptions[0]?.split(",").some((entry) => isExempt(entry.trim()))) return;
   throw new TypeError(
     `${parameter} is ${origin}, whose token Deno ${runtimeVersion} would send unencrypted to ${proxyVariable}, ` +
       `expected ${host} in NO_PROXY, Deno ${MIN_DENO_VERSION_WITH_NODE_HTTP} or later, or allowPlaintext: true`,

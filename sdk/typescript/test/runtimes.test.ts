@@ -121,7 +121,7 @@ for (const runtime of ["node", "deno", "bun"] as const) {
     await once(proxy.listen(0, "127.0.0.1"), "listening");
     context.after(() => proxy.close().closeAllConnections());
     const url = `http://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
-    const variables = { HTTP_PROXY: url, http_proxy: url, NO_PROXY: "", no_proxy: "" };
+    const variables = { HTTP_PROXY: url, http_proxy: url, NO_PROXY: "", no_proxy: "", NODE_USE_ENV_PROXY: "1" };
     await runScenario(context, runtime, "commitOnce", { totalTimeoutMs: WAIT_TIMEOUT_MS }, false, variables);
     assert.equal(proxyRequestCount, 0);
   });
@@ -143,7 +143,13 @@ test("on an earlier Deno, a loopback URL uses fetch, and is refused if that woul
       /127\.0\.0\.1 in NO_PROXY/,
     );
   }
-  for (const exemptions of ["localhost, 127.0.0.1", "127.0.0.0/8"]) {
+  for (const exemptions of ["", "127.0.0.2/32", "127.0/8"]) {
+    await assert.rejects(
+      commitWith({ HTTP_PROXY: proxyUrl, NO_PROXY: exemptions, no_proxy: "127.0.0.1" }),
+      /127\.0\.0\.1 in NO_PROXY/,
+    );
+  }
+  for (const exemptions of ["localhost, 127.0.0.1", "127.0.0.0/8", "0.0.0.0/0"]) {
     await commitWith({ HTTP_PROXY: proxyUrl, no_proxy: exemptions });
   }
   await commitWith({ HTTP_PROXY: proxyUrl }, true);
