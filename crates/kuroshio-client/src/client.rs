@@ -16,6 +16,7 @@ use crate::binding::BindingTable;
 use crate::connection::{Connection, GatewayStub, SharedState, run_timers};
 use crate::dispatcher::{CallOptions, Deadline};
 use crate::feed_groups::FeedGroups;
+use crate::pause_detection::detect_pauses;
 use crate::ranking::run_comparisons;
 use crate::sequence_table::SequenceTable;
 use crate::throttle::ThrottleKey;
@@ -71,6 +72,11 @@ impl Client {
         background_tasks.spawn(run_timers(shared.clone()));
         let comparisons = shared.dispatcher.lock().subscribe_comparisons();
         background_tasks.spawn(run_comparisons(shared.clone(), comparisons));
+        if config.detects_pauses && stubs.len() > 1 {
+            for index in 0..stubs.len() {
+                background_tasks.spawn(detect_pauses(shared.clone(), index, stubs.len()));
+            }
+        }
         loop {
             shared.connection_signal.notified().await;
             let dispatcher = shared.dispatcher.lock();

@@ -35,6 +35,9 @@ pub struct ClientConfig {
     pub transaction_cache_bytes: u64,
     /// The number of conflicting runs after which `transact` fails. Conflicts between the client's own transactions do not count.
     pub max_transaction_run_count: u32,
+    /// Whether the client probes its gateways continuously, and leaves a paused one whatever `silence_timeout` is.
+    #[doc(hidden)]
+    pub detects_pauses: bool,
 }
 
 impl ClientConfig {
@@ -54,6 +57,7 @@ impl ClientConfig {
             max_pending_call_count: 1_000_000,
             transaction_cache_bytes: 64 << 20,
             max_transaction_run_count: 20,
+            detects_pauses: false,
         }
     }
 }

@@ -37,6 +37,7 @@ mod feed_affinity;
 mod feed_groups;
 mod health;
 mod outcome;
+mod pause_detection;
 mod plaintext;
 mod ranking;
 mod retry;

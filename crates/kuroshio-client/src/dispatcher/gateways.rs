@@ -22,6 +22,8 @@ pub(super) struct Gateway {
     pub is_connected: bool,
     /// Whether it exceeded `silence_limit_ms`. The next batch from it clears this.
     pub is_silent: bool,
+    /// Whether `is_silent` was set for an unanswered probe. A gateway without calls sends no batch, so the probe's end clears it.
+    pub has_missed_probe: bool,
     /// Whether its latest readiness check failed.
     pub is_suspected: bool,
     /// Whether its latest batch came from a node that is not ready.
@@ -189,6 +191,26 @@ impl Dispatcher {
         }
         for index in silent_indexes {
             self.fail_over_from(now_ms, index);
+        }
+    }
+
+    /// Moves the calls of gateway `index`, which has not answered a probe, unless it has sent input since `start_ms`. The
+    /// response to a probe waits behind a transfer.
+    pub(crate) fn handle_missed_probe(&mut self, now_ms: u64, index: usize, start_ms: u64) {
+        let has_alternative = self.find_responsive_gateway(0, |other_index| other_index != index).is_some();
+        let gateway = &mut self.gateways[index];
+        if has_alternative && gateway.is_responsive() && gateway.silence_start_ms < start_ms {
+            (gateway.is_silent, gateway.has_missed_probe) = (true, true);
+            self.ranking.set_responsive(index, false);
+            self.fail_over_from(now_ms, index);
+        }
+    }
+
+    /// Reverts [`Self::handle_missed_probe`] for gateway `index`.
+    pub(crate) fn handle_probe_end(&mut self, index: usize) {
+        if std::mem::take(&mut self.gateways[index].has_missed_probe) {
+            self.gateways[index].is_silent = false;
+            self.ranking.set_responsive(index, true);
         }
     }
 

@@ -174,3 +174,26 @@ fn large_unary_replies_hide_no_silent_stream_and_interrupt_no_transfer() {
         receive_reply_part(dispatcher, now_ms, index);
     }));
 }
+
+#[test]
+fn missed_probe_moves_a_transfer_only_if_it_has_stopped() {
+    let mut fixture = Fixture::new();
+    fixture.start_call(0, RequestClass::Feed, BULK_OPTIONS);
+    fixture.advance_time(0..1000, receive_reply_part);
+    let index = fixture.attempt_indexes[0];
+    fixture.dispatcher.handle_missed_probe(1000, index, 500);
+    fixture.advance_time(1000..1100, receive_reply_part);
+    assert_eq!(fixture.attempt_indexes, [index]);
+    fixture.dispatcher.handle_missed_probe(1100, index, 1050);
+    fixture.advance_time(1100..1200, |_, _, _| {});
+    assert_eq!(fixture.attempt_indexes.len(), 2);
+}
+
+#[test]
+fn gateway_is_silent_until_its_missed_probe_ends_unless_it_is_the_last() {
+    let mut dispatcher = Fixture::new().dispatcher;
+    (0..3).for_each(|index| dispatcher.handle_missed_probe(1000, index, 500));
+    assert_eq!([0, 1, 2].map(|index| dispatcher.is_silent(index)), [true, true, false]);
+    dispatcher.handle_probe_end(1);
+    assert_eq!([0, 1, 2].map(|index| dispatcher.is_silent(index)), [true, false, false]);
+}

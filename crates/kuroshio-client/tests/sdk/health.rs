@@ -10,7 +10,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 
 use crate::calls::spawn_commit;
-use crate::mock_gateway::{Attempt, MockCluster, wait_until};
+use crate::mock_gateway::{Attempt, MockCluster, NEVER, build_commit, wait_until};
 
 const SHORT_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -223,4 +223,17 @@ async fn calls_avoid_their_preferred_gateway_while_it_is_late_or_states_a_penalt
         fault_ms.store(0, Ordering::SeqCst);
         wait_until("a call uses gateway 1", async || count_bypasses().await < 20).await;
     }
+}
+
+#[tokio::test]
+async fn call_leaves_a_paused_gateway_before_the_silence_timeout() {
+    let mut cluster = MockCluster::start(2, None);
+    let client = cluster.connect_client(|config| config.detects_pauses = true).await;
+    let call = spawn_commit(&client);
+    let paused_index = cluster.receive_attempt().await.gateway_index;
+    cluster.readiness[paused_index].delay_ms.store(NEVER.as_millis() as u64, Ordering::SeqCst);
+    let attempt = cluster.receive_attempt().await;
+    assert_ne!(attempt.gateway_index, paused_index);
+    attempt.send_commit(1);
+    assert_eq!(call.await.unwrap(), CommitOutcome::Committed(build_commit(1)));
 }

@@ -69,12 +69,28 @@ impl CommonArguments {
 
     /// Connects for a transfer of the database `name`, if possible through its home region.
     pub async fn connect_for_transfer(&self, name: &str, home_region: Option<&str>) -> Result<Connection> {
+        self.connect_with_bulk_timeouts(name, home_region, false).await
+    }
+
+    /// Connects for a backup of the database `name`. A deletion waits for a follower for less than [`BULK_ATTEMPT_TIMEOUT`],
+    /// so with `will_follow` the connection also detects paused nodes.
+    pub async fn connect_for_backup(&self, name: &str, will_follow: bool) -> Result<Connection> {
+        self.connect_with_bulk_timeouts(name, None, will_follow).await
+    }
+
+    async fn connect_with_bulk_timeouts(
+        &self,
+        name: &str,
+        home_region: Option<&str>,
+        detects_pauses: bool,
+    ) -> Result<Connection> {
         let (arguments, total_timeout) = (self.clone(), self.get_bulk_timeout());
         let adapt_config = move |config| ClientConfig {
             total_timeout,
             overload_timeout: Duration::MAX,
             attempt_timeout: BULK_ATTEMPT_TIMEOUT,
             silence_timeout: BULK_ATTEMPT_TIMEOUT,
+            detects_pauses,
             ..config
         };
         Connection::connect(name, home_region.map(Into::into), total_timeout, move |preferred_region| {

@@ -181,7 +181,7 @@ fn convert_manifest(manifest: &Manifest) -> Record {
 
 pub async fn run_backup(arguments: BackupArguments) -> Result<()> {
     let BackupArguments { name, all, partition, to, follow, interval_ms, common } = arguments;
-    let connection = common.connect_for_transfer(&name.unwrap_or_default(), None).await?;
+    let connection = common.connect_for_backup(&name.unwrap_or_default(), follow).await?;
     let description = if all { Ok(()) } else { connection.describe_source().await.map(drop) };
     let location = match description {
         Ok(()) => Location::create(&to)?,

@@ -1,0 +1,56 @@
+//! Detects a paused gateway long before a high `silence_timeout` expires.
+//!
+//! Silence alone can result from the queue of a slow link, which delays all gateways. So a gateway counts as paused only if it
+//! sends nothing, although another gateway has answered a later probe.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::select_ok;
+use tokio::time::{Instant, sleep};
+
+use crate::connection::SharedState;
+use crate::transport::send_probe;
+
+/// The pause between two probes of a gateway.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// The time without a response after which the other gateways are probed.
+const COMPARISON_DELAY: Duration = Duration::from_millis(250);
+/// After another gateway's response, a gateway has this time plus [`LATENCY_FACTOR`] times that latency to send input.
+const MIN_SILENCE: Duration = Duration::from_millis(500);
+const LATENCY_FACTOR: u32 = 3;
+
+async fn probe_liveness(shared: &SharedState, index: usize) -> Result<(), ()> {
+    send_probe(shared.get_channel(index).ok_or(())?, "/healthz").await.map(drop).map_err(drop)
+}
+
+/// Marks gateway `index` as paused whenever it loses a comparison. Returns once its stream `stream_number` has ended.
+async fn compare_gateway(shared: &SharedState, index: usize, gateway_count: usize, stream_number: u64) {
+    loop {
+        sleep(COMPARISON_DELAY).await;
+        if shared.dispatcher.lock().get_stream_number(index) != stream_number {
+            return;
+        }
+        let (start_time, start_ms) = (Instant::now(), shared.read_clock_ms());
+        let other_indexes = (0..gateway_count).filter(|&other_index| other_index != index);
+        let probes = other_indexes.map(|other_index| Box::pin(probe_liveness(shared, other_index)));
+        if select_ok(probes).await.is_ok() {
+            sleep(MIN_SILENCE + start_time.elapsed() * LATENCY_FACTOR).await;
+            shared.dispatcher.lock().handle_missed_probe(shared.read_clock_ms(), index, start_ms);
+        }
+    }
+}
+
+/// Probes gateway `index` periodically. `gateway_count` must be at least 2.
+pub(crate) async fn detect_pauses(shared: Arc<SharedState>, index: usize, gateway_count: usize) {
+    loop {
+        sleep(PROBE_INTERVAL).await;
+        let stream_number = shared.dispatcher.lock().get_stream_number(index);
+        tokio::select! {
+            biased;
+            _ = probe_liveness(&shared, index) => {}
+            () = compare_gateway(&shared, index, gateway_count, stream_number) => {}
+        }
+        shared.dispatcher.lock().handle_probe_end(index);
+    }
+}
