@@ -1,16 +1,23 @@
 //! Restores the databases of a backup in groups.
 
 use std::collections::{BTreeSet, HashSet};
+use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use futures::stream::{self, StreamExt};
 use kuroshio_client::DatabaseDefinition;
 use kuroshio_progress::print_notice;
+use kuroshio_proto::{RequestError, UnknownReason};
+use tokio::time::timeout;
 
 use crate::restore_group::GroupMember;
 use crate::restore_queue::{Deferral, RestoreQueue, RestoreTicket};
 use crate::tokens::import_tokens;
 use crate::{Chain, Manifest, Restorer};
+
+/// The time after which a listed database without a description counts as existing.
+const DESCRIPTION_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_CONCURRENT_DESCRIPTION_COUNT: usize = 256;
 
 /// The result of [`Restorer::restore_all`].
 #[derive(Debug, Default)]
@@ -33,6 +40,18 @@ impl RestoreSummary {
 }
 
 impl Restorer {
+    /// Returns those of the listed `names` whose shards have lost their databases. It does not wait for a shard without a leader.
+    async fn find_lost_names<'a>(&self, names: &[&'a str]) -> BTreeSet<&'a str> {
+        let describe_database = async |&name: &&'a str| {
+            let connection = self.connection.with_name(name);
+            let result = timeout(DESCRIPTION_TIMEOUT, connection.describe_database_once()).await;
+            matches!(result, Ok(Err(RequestError::Unknown(cause))) if cause.reason == UnknownReason::DatabaseNotFound)
+                .then_some(name)
+        };
+        let results = stream::iter(names).map(describe_database).buffer_unordered(MAX_CONCURRENT_DESCRIPTION_COUNT);
+        results.filter_map(std::future::ready).collect().await
+    }
+
     /// Restores every database that existed at the target, under its name, unless the cluster has a complete one of that name.
     /// So a second call continues an interrupted one. One database's failure does not stop the others.
     pub async fn restore_all(
@@ -57,11 +76,11 @@ impl Restorer {
             .chain(&manifest.progress.lagging_names)
             .chain(manifest.deletions.keys())
             .collect();
-        let (mut summary, mut chains) = (RestoreSummary::default(), Vec::new());
+        let (mut summary, mut chains, mut skipped_names) = (RestoreSummary::default(), Vec::new(), Vec::new());
         for name in names {
             match manifest.find_chain(name, self.target) {
                 Ok(None) => {}
-                _ if existing_names.contains(name) => summary.existing_count += 1,
+                _ if existing_names.contains(name) => skipped_names.push(name.as_str()),
                 Ok(Some(chain)) => chains.push(chain),
                 Err(error) => summary.record_failure(name, &error),
             }
@@ -106,6 +125,14 @@ impl Restorer {
         // They come last, so that no client with a prefix scope creates a name before it is restored.
         if let Some(tokens) = &self.tokens {
             import_tokens(&self.connection, &tokens.remaining_tokens, None).await?;
+        }
+        let lost_names = self.find_lost_names(&skipped_names).await;
+        summary.existing_count = skipped_names.len() - lost_names.len();
+        for name in lost_names {
+            let error = anyhow!(
+                "the catalog lists it, but its shard does not have it; run `kuroshio db delete {name} --yes`, and restore again"
+            );
+            summary.record_failure(name, &error);
         }
         Ok(RestoreSummary { listing_error: manifest.require_all_names(self.target).err(), ..summary })
     }

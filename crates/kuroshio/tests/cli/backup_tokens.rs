@@ -6,12 +6,12 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use futures::future::{OptionFuture, join_all};
 use kuroshio_client::{Access, DatabaseDefinition, IssuedToken, SettingsUpdate};
 use kuroshio_node::files::{read_json_file, write_json_file};
-use kuroshio_verify::reset_directory;
 use serde_json::json;
 
 use crate::backup_all::{can_read, issue_token};
 use crate::backup_clocks::set_clock_offset;
 use crate::backup_locations::{convert_to_format_version_1, push_value, read_manifest, write_manifest};
+use crate::backup_lost_shards::lose_remote_shards;
 use crate::common::{TestCluster, assert_failure, wait_until};
 use crate::program::*;
 
@@ -461,23 +461,7 @@ async fn verify_token_after_shard_loss(has_predecessor: bool) {
     run_json_command(&cluster, &format!("backup game --to {location}")).await;
     let issued = issue_token(&client, &["game"], Access::Read).await;
 
-    let lost_names = &Vec::from_iter(cluster.file.nodes[3..].iter().map(|node| node.name.clone()));
-    join_all(lost_names.iter().map(|name| cluster.kill_node(name))).await;
-    for name in lost_names {
-        reset_directory(cluster.get_data_directory(name)).unwrap();
-        cluster.restart_node(name);
-    }
-    for node in &cluster.file.nodes[3..] {
-        wait_until(&format!("{} has opened its replicas", node.name), async || {
-            let request = cluster.http.get(format!("{}/v1/node/status", node.url));
-            let response = request.bearer_auth(&cluster.file.admin_token).send().await.ok()?;
-            let status: serde_json::Value = response.json().await.ok()?;
-            status["replicas"].as_array()?.iter().any(|replica| replica["shard"] == "1.1").then_some(())
-        })
-        .await;
-    }
-    expect_exit_code(&run_command(&cluster, "force-recovery --accept-data-loss").await, 0);
-    cluster.wait_until_ready().await;
+    lose_remote_shards(&mut cluster).await;
     wait_until("the shard has the database again", async || {
         client.create_database(definition.clone()).await.is_ok() && can_read(&cluster, &issued, "game").await
     })

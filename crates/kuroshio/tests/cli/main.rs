@@ -10,6 +10,7 @@ mod backup_clocks;
 mod backup_evidence;
 mod backup_faults;
 mod backup_locations;
+mod backup_lost_shards;
 mod backup_outages;
 mod backup_outcomes;
 mod backup_overlaps;
