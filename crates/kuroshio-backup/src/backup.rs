@@ -305,6 +305,11 @@ impl Backup {
     /// pass over all databases gets a feed object: its time is reported, and an overlapping run can overwrite every other file.
     async fn store_batch(&mut self, batch: Batch, is_last: bool) -> Result<Option<Instant>> {
         let current_at = self.store_records(batch, is_last).await?;
+        for (id, identity) in self.queue.identities.borrow().iter() {
+            if let Some(chain) = self.manifest.chains.get_mut(id) {
+                chain.adopt_identity(*identity);
+            }
+        }
         current_at.inspect(|&time| self.queue.confirm_storage(time));
         Ok(current_at)
     }

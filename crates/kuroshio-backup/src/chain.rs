@@ -101,9 +101,13 @@ pub struct Chain {
     /// The source database did not exist at this time: that before its creation, or of the last listing without it.
     #[serde(default)]
     pub(crate) absent_at_ms: u64,
-    /// The source's `DatabaseHead.unique_id` at the start. The log does not have it, and an earlier release removes it.
+    /// The source's `DatabaseHead.unique_id`. The log does not have it, and an earlier release removes it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) unique_id: Option<u64>,
+    /// The source's creation time, if an extension has confirmed it; see [`ListedIdentity`]. In a chain of `3fea47d4`,
+    /// `absent_at_ms` can be later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) creation_time_ms: Option<u64>,
     /// The settings before the first of `settings_changes`.
     settings: SourceSettings,
     #[serde(default)]
@@ -157,6 +161,14 @@ pub(crate) struct BackdatedEvent {
     pub times_ms: Range<u64>,
 }
 
+/// What a listing shows of the database whose feed ends at `position`.
+#[derive(Clone, Copy)]
+pub(crate) struct ListedIdentity {
+    pub position: FeedPosition,
+    pub creation_time_ms: u64,
+    pub unique_id: Option<u64>,
+}
+
 /// Returns the position of the last of `events`, which must directly follow `previous_sequence` without a gap.
 pub(crate) fn validate_succession(events: &[FeedEvent], previous_sequence: u64) -> Result<FeedPosition> {
     for (event, expected) in events.iter().zip(previous_sequence + 1..) {
@@ -179,6 +191,7 @@ impl Chain {
             database: name,
             absent_at_ms,
             unique_id,
+            creation_time_ms: None,
             settings,
             settings_changes: Vec::new(),
             start_sequence: position.sequence,
@@ -201,6 +214,15 @@ impl Chain {
     pub(crate) fn get_last_position(&self) -> FeedPosition {
         let Point { sequence, time_ms } = self.last_point;
         FeedPosition { sequence, history_id: HistoryId { time_ms, epoch_id: self.last_epoch_id } }
+    }
+
+    /// Stores `identity` if the chain ends with the last commit of that database. Every database has had sequence number 0.
+    pub(crate) fn adopt_identity(&mut self, identity: ListedIdentity) {
+        let ListedIdentity { position, creation_time_ms, unique_id } = identity;
+        if position == self.get_last_position() && position.sequence > 0 && position.history_id.time_ms > 0 {
+            self.creation_time_ms = Some(creation_time_ms);
+            self.unique_id = self.unique_id.or(unique_id);
+        }
     }
 
     /// Appends the `events` of the feed object `object_index`.
@@ -293,5 +315,48 @@ impl Chain {
     /// Defines the database `name` with the source's placement and settings at `target`, or at the end of the chain.
     pub fn build_definition(&self, name: &str, target: Option<RestorePoint>) -> DatabaseDefinition {
         self.get_settings(target).build_definition(name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kuroshio_grpc::v1::DatabaseHead;
+
+    use super::*;
+
+    #[test]
+    fn identity_is_adopted_only_from_the_database_with_the_last_commit() {
+        let build_position = |(sequence, time_ms, epoch_id)| FeedPosition {
+            sequence,
+            history_id: HistoryId { time_ms, epoch_id },
+        };
+        for (stored, listed, is_adopted) in [
+            ((3, 100, 7), (3, 100, 7), true),
+            ((3, 100, 7), (3, 101, 7), false),
+            ((3, 100, 7), (3, 100, 8), false),
+            ((3, 100, 7), (4, 100, 7), false),
+            ((3, 0, 0), (3, 0, 0), false),
+            ((0, 100, 7), (0, 100, 7), false),
+        ] {
+            let start = ChainStart {
+                name: "game".into(),
+                settings: SourceSettings::from_head(DatabaseHead::default()).1,
+                position: build_position(stored),
+                leading_time_ms: None,
+                absent_at_ms: 0,
+                unique_id: None,
+            };
+            let mut chain = Chain::new(ChainId::SOLE, 0, start);
+            chain.adopt_identity(ListedIdentity {
+                position: build_position(listed),
+                creation_time_ms: 50,
+                unique_id: Some(9),
+            });
+            assert_eq!(
+                (chain.creation_time_ms, chain.unique_id),
+                (is_adopted.then_some(50), is_adopted.then_some(9)),
+                "stored is {stored:?}, listed is {listed:?}"
+            );
+        }
     }
 }

@@ -48,7 +48,8 @@ impl Restorer {
             matches!(result, Ok(Err(RequestError::Unknown(cause))) if cause.reason == UnknownReason::DatabaseNotFound)
                 .then_some(name)
         };
-        let results = stream::iter(names).map(describe_database).buffer_unordered(MAX_CONCURRENT_DESCRIPTION_COUNT);
+        let results =
+            stream::iter(names).map(describe_database).buffer_unordered(MAX_CONCURRENT_DESCRIPTION_COUNT);
         results.filter_map(std::future::ready).collect().await
     }
 
@@ -76,7 +77,8 @@ impl Restorer {
             .chain(&manifest.progress.lagging_names)
             .chain(manifest.deletions.keys())
             .collect();
-        let (mut summary, mut chains, mut skipped_names) = (RestoreSummary::default(), Vec::new(), Vec::new());
+        let (mut summary, mut chains, mut skipped_names) =
+            (RestoreSummary::default(), Vec::new(), Vec::new());
         for name in names {
             match manifest.find_chain(name, self.target) {
                 Ok(None) => {}

@@ -422,7 +422,9 @@ impl KeptTokens {
         let send = |client: Client| async move { client.identify_database(request.clone()).await };
         let (reply, (source, _)) =
             (connection.send_request(send).await?, self.merge_sources(chain, incarnation));
-        if chain.unique_id == Some(reply.database_id) {
+        let has_creation_time =
+            reply.identity.is_some_and(|identity| chain.creation_time_ms == Some(identity.creation_time_ms));
+        if chain.unique_id == Some(reply.database_id) || has_creation_time {
             return Ok(LocalDatabase::Source);
         }
         Ok(LocalDatabase::from_identity(reply.identity, source.times_ms, chain.start_sequence))

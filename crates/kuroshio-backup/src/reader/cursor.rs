@@ -10,7 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::task::{self, AbortHandle};
 use tokio::time::Instant;
 
-use crate::chain::{ChainId, ChainState, validate_succession};
+use crate::chain::{ChainId, ChainState, ListedIdentity, validate_succession};
 use crate::record::Record;
 use crate::settings::SourceSettings;
 use crate::snapshot::Snapshot;
@@ -46,8 +46,10 @@ pub(super) struct Cursor {
     pub settings: Option<SourceSettings>,
     /// See [`crate::Chain::absent_at_ms`].
     pub absent_at_ms: u64,
-    /// The [`crate::Chain::unique_id`] of the database of `head`.
-    pub unique_id: Option<u64>,
+    /// That of the database of `head`.
+    pub identity: Option<ListedIdentity>,
+    /// Whether the cursor continues a stored chain that lacks both the id and the creation time of its source.
+    pub lacks_identity: bool,
     /// The start of the last complete listing that lacked the database. For a cursor of another process's records, it is
     /// set only by an [`ExtensionListing`](super::overlap::ExtensionListing).
     pub absent_at: Option<Instant>,
@@ -81,6 +83,7 @@ impl Cursor {
         Some(Self {
             settings: Some(chain.get_settings(None).clone()),
             absent_at_ms: chain.absent_at_ms,
+            lacks_identity: chain.unique_id.is_none() && chain.creation_time_ms.is_none(),
             chain: (chain.state == ChainState::Open)
                 .then(|| OpenChain::new(chain.id, chain.get_last_position())),
             foreign_scan: (chain.state == ChainState::Scanning).then_some(chain.id),

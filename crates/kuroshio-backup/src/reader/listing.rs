@@ -16,6 +16,7 @@ use super::Reader;
 use super::cursor::{Cursor, Head};
 use super::overlap::ExtensionListing;
 use crate::Scope;
+use crate::chain::ListedIdentity;
 use crate::connection::{RETRY_DELAY, is_retryable};
 use crate::record::Record;
 use crate::settings::SourceSettings;
@@ -225,7 +226,11 @@ impl Reader {
         });
         // The creation time is ahead if the shard's clocks have been set back since.
         let creation_time_ms = database.creation_time_ms.min(database.min_next_time_ms);
-        let unique_id = Some(database.unique_id).filter(|&id| id > 0);
+        let identity = position.filter(|_| database.creation_time_ms > 0).map(|position| ListedIdentity {
+            position,
+            creation_time_ms: database.creation_time_ms,
+            unique_id: Some(database.unique_id).filter(|&id| id > 0),
+        });
         let (record, settings) = SourceSettings::from_head(database);
         let (name, is_sole) = (Arc::<str>::from(record.name), self.is_sole());
         let entry = (name.clone(), head.and(settings.get_incarnation()));
@@ -265,7 +270,7 @@ impl Reader {
             ..Cursor::default()
         });
         let had_head = cursor.head.is_some();
-        cursor.unique_id = unique_id;
+        cursor.identity = identity;
         (cursor.listed_at, cursor.head) = (Some(listed_at), head.filter(|_| !is_incomplete));
         let Some(head) = cursor.head else {
             // A fetch from a shard without a leader would keep its permits.

@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::overlap::{ExtensionListing, RecordFilter, Replacement};
+use crate::chain::{ChainId, ListedIdentity};
 use crate::record::Record;
 
 const MAX_QUEUED_BYTES: usize = 256 << 20;
@@ -101,6 +102,8 @@ pub(crate) struct RecordQueue {
     /// It includes the removed ones.
     pub(super) filter_count: usize,
     pub(super) extension_listing: watch::Receiver<Option<ExtensionListing>>,
+    /// Those of the latest pass, for the stored chains that lack one. No record has them.
+    pub identities: watch::Receiver<Vec<(ChainId, ListedIdentity)>>,
     /// Dropping the set aborts the reader.
     pub(super) reader_task: JoinSet<anyhow::Error>,
 }

@@ -126,7 +126,7 @@ impl Reader {
                 chain: None,
                 settings: Some(ref settings),
                 absent_at_ms,
-                unique_id,
+                identity,
                 foreign_scan,
                 starts_at_creation,
                 ref task,
@@ -153,7 +153,7 @@ impl Reader {
                 position,
                 leading_time_ms,
                 absent_at_ms,
-                unique_id,
+                unique_id: identity.and_then(|identity| identity.unique_id),
             };
             self.queue.send_record(Record::Begin(id, start.into()), None);
             let connection = self.connection.with_name(name.clone());

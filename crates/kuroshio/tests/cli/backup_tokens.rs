@@ -498,6 +498,38 @@ async fn token_of_a_database_that_was_created_under_a_fast_clock_is_kept() {
     }
 }
 
+/// `3fea47d4` stores no id, and the time of the last listing without the database.
+fn replace_creation_by_listing_time(location: &str) {
+    let mut manifest = read_manifest(location);
+    for chain in manifest["chains"].as_object_mut().unwrap().values_mut() {
+        chain.as_object_mut().unwrap().remove("unique_id");
+        chain["absent_at_ms"] = json!(chain["absent_at_ms"].as_u64().unwrap() + 1);
+    }
+    write_manifest(location, 4, manifest);
+}
+
+#[tokio::test]
+async fn token_is_kept_after_an_extension_of_a_chain_with_the_time_of_a_listing() {
+    for (has_predecessor, has_new_commit) in [(false, false), (true, true)] {
+        let cluster = start_cluster().await;
+        let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));
+        if has_predecessor {
+            cluster.create_database("game", REGION).await;
+            client.delete_database("game").await.unwrap();
+        }
+        let database = cluster.create_database("game", REGION).await;
+        push_value(&database).await;
+        run_json_command(&cluster, &format!("backup --all --to {location}")).await;
+        replace_creation_by_listing_time(&location);
+        if has_new_commit {
+            push_value(&database).await;
+        }
+        run_json_command(&cluster, &format!("backup --all --to {location}")).await;
+        let issued = issue_token(&client, &["game"], Access::Read).await;
+        assert_token_is_kept(&cluster, &location, &issued).await;
+    }
+}
+
 #[tokio::test]
 #[should_panic(expected = "the token of the source is not kept")]
 async fn token_is_kept_if_an_earlier_release_has_listed_the_databases_during_the_creation() {
@@ -505,13 +537,7 @@ async fn token_is_kept_if_an_earlier_release_has_listed_the_databases_during_the
     let location = build_path(&cluster, "backup");
     push_value(&cluster.create_database("game", REGION).await).await;
     run_json_command(&cluster, &format!("backup --all --to {location}")).await;
-    // `3fea47d4` stores no id, and the time of the last listing without the database.
-    let mut manifest = read_manifest(&location);
-    for chain in manifest["chains"].as_object_mut().unwrap().values_mut() {
-        chain.as_object_mut().unwrap().remove("unique_id");
-        chain["absent_at_ms"] = json!(chain["absent_at_ms"].as_u64().unwrap() + 1);
-    }
-    write_manifest(&location, 4, manifest);
+    replace_creation_by_listing_time(&location);
     let issued = issue_token(&cluster.connect_client(REGION).await, &["game"], Access::Read).await;
     assert_token_is_kept(&cluster, &location, &issued).await;
 }
