@@ -158,3 +158,12 @@ fn shard_that_is_cut_off_after_the_wait_takes_no_commit() {
         "the pending deletion discards a commit"
     );
 }
+
+#[test]
+fn database_takes_commits_without_the_catalog_after_an_abandoned_deletion() {
+    let (mut simulation, home_nodes) = start_followed_cluster();
+    simulation.block_on(wait_for_backups(&simulation, A)).unwrap();
+    simulation.partition_nodes(&home_nodes, LinkFault::Drop);
+    simulation.run_for(8 * SECOND);
+    expect_commit(commit_addition(&mut simulation, home_nodes[0]));
+}
