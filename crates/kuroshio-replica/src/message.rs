@@ -114,7 +114,7 @@ pub(crate) enum Body {
     /// Asks the leader to add the sender as a learner in exactly the membership `first_version`.
     Join {
         first_version: u64,
-        /// The last entry of the sender's log that it regards as committed.
+        /// The last entry of the sender's log that is committed, or after an accepted loss may have been.
         committed: EntryPosition,
     },
     /// Asks the leader of `generation` whether it has committed the sender's `last` entry. It needs cluster version 8.

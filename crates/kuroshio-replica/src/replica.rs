@@ -140,7 +140,7 @@ impl Replica {
             }
             Body::MembershipQuery => self.context.send_membership_notice(from, self.role.is_leader()),
             Body::MembershipNotice { membership, is_invitation } => {
-                self.handle_membership_notice(sender, membership, is_invitation);
+                self.handle_membership_notice(sender, header.term, membership, is_invitation);
             }
             Body::Join { first_version, committed } => {
                 self.with_leader(|leader, context| {
@@ -148,7 +148,7 @@ impl Replica {
                 });
             }
             Body::HistoryQuery { generation, last } => self.handle_history_query(sender, generation, last),
-            Body::HistoryConfirmation if is_addressed => self.context.history.overridden = None,
+            Body::HistoryConfirmation if is_addressed => self.handle_history_confirmation(),
             Body::RetirementQuery { membership, committed } => {
                 self.handle_retirement_query(sender, &membership, committed)
             }

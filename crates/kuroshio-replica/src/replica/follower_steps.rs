@@ -56,6 +56,10 @@ impl Replica {
         if self.context.store.is_installing {
             return;
         }
+        if self.replaces_protected_entry(&append) {
+            tracing::warn!(shard = %self.context.config.shard, "the leader lacks an entry that may have been committed");
+            return self.replace_identity(None);
+        }
         let (follower, context) = self.get_follower();
         let mut next_append = follower.reorder_append(context, append);
         while let Some(append) = next_append.filter(|append| self.context.try_reserve_append(append)) {

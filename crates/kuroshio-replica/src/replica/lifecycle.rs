@@ -12,6 +12,7 @@ use kuroshio_storage::{LogRecord, Table, WriteBatch};
 use rand::Rng;
 
 use crate::Replica;
+use crate::entry_log::EntryPosition;
 use crate::job::{Completion, JobKind};
 use crate::membership::{Address, Identity, Membership};
 use crate::message::Body;
@@ -33,11 +34,19 @@ pub(super) struct Lifecycle {
     invitation: Option<Membership>,
     /// Whether the log or the store holds anything of the shard, apart from a tombstone.
     pub has_stored_data: bool,
+    /// The end of the log when a leader confirmed that it has all of it.
+    pub confirmed_position: Option<EntryPosition>,
 }
 
 impl Lifecycle {
     pub fn new(peers: &[NodeId], has_stored_data: bool) -> Self {
-        Self { peers: peers.to_vec(), query_us: 0, invitation: None, has_stored_data }
+        Self {
+            peers: peers.to_vec(),
+            query_us: 0,
+            invitation: None,
+            has_stored_data,
+            confirmed_position: None,
+        }
     }
 
     pub fn record_peer(&mut self, node: NodeId) {
@@ -52,6 +61,7 @@ impl Replica {
     pub(super) fn handle_membership_notice(
         &mut self,
         sender: Address,
+        term: u64,
         membership: Membership,
         is_invitation: bool,
     ) {
@@ -64,6 +74,7 @@ impl Replica {
         let first_version = membership.version + 1;
         self.adopt_membership(membership.clone());
         self.drop_retired_identity();
+        self.record_accepted_loss(term);
         if is_invitation && first_version == self.context.history.committed.version + 1 {
             // The sole voters of two overrides may have equal versions, and must not both add one id.
             let has_other_invitation = self.identity.first_version == Some(first_version)
@@ -76,7 +87,7 @@ impl Replica {
                 self.replace_identity(Some(first_version));
             }
             if self.identity.first_version == Some(first_version) {
-                let committed = self.find_last_committed_entry();
+                let committed = self.find_last_protected_entry(term);
                 self.context.writes.hold_message(
                     sender,
                     self.context.raft.term,

@@ -17,5 +17,6 @@ mod repeated_overrides;
 mod replication;
 mod restarts;
 mod retirements;
+mod returned_followers;
 mod saturation;
 mod separate_histories;

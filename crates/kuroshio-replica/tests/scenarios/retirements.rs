@@ -136,35 +136,3 @@ fn absent_node_without_a_leader_keeps_its_vote_before_the_finalization() {
     cluster.run_for(30 * SECOND);
     assert!(!cluster.get_status(0).lacks_vote, "a voter with acknowledged commits was retired");
 }
-
-/// Kills a follower `delay_us` after a commit that only it and the leader have, and continues from the third voter with an
-/// erased leader. Returns whether the returned follower still has the log of that commit.
-fn is_lost_commit_kept(delay_us: u64) -> bool {
-    let mut cluster = Cluster::start_with(1, 3, 200, |_| {});
-    cluster.finalize_version();
-    cluster.commit_many(5);
-    cluster.is_checking_history = false;
-    let leader = cluster.find_leader().unwrap();
-    let [follower, survivor] = [1, 2].map(|offset| (leader + offset) % 3);
-    stop_nodes(&mut cluster, &[survivor]);
-    cluster.commit_once();
-    cluster.run_for(delay_us);
-    let last_term = cluster.get_status(follower).last_term;
-    [follower, leader].into_iter().for_each(|index| cluster.kill_node(index));
-    build_history(&mut cluster, 1, [survivor, leader], follower);
-    start_nodes(&mut cluster, &[survivor, leader]);
-    start_nodes(&mut cluster, &[follower]);
-    cluster.get_status(follower).last_term == last_term
-}
-
-#[test]
-fn returned_follower_keeps_a_lost_commit_that_it_knew_to_be_committed() {
-    assert!(is_lost_commit_kept(2 * SECOND));
-}
-
-/// An open bug: see `journal/bugs/open/returned-follower-drops-its-last-commits.md`.
-#[test]
-#[should_panic(expected = "the only copy of an acknowledged commit was deleted")]
-fn returned_follower_keeps_a_lost_commit_that_it_had_only_appended() {
-    assert!(is_lost_commit_kept(0), "the only copy of an acknowledged commit was deleted");
-}

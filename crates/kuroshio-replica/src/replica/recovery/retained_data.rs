@@ -2,20 +2,74 @@
 //!
 //! Only a leader of that history ends that: it admits the replica, or confirms that it has the replica's whole log.
 //! Otherwise the data stays until the operator erases it.
+//!
+//! A leader has every commit, so an entry that it lacks was never acknowledged. That is false after an accepted loss, which
+//! the leader's term shows. Any entry of the pipeline may then have been acknowledged before the replica learned of its commit.
 
-use kuroshio_proto::{NodeId, ProtocolVersion};
+use kuroshio_proto::{NodeId, ProtocolVersion, TERMS_PER_ACCEPTED_LOSS};
 
 use crate::Replica;
 use crate::entry_log::EntryPosition;
 use crate::membership::Address;
-use crate::message::Body;
+use crate::message::{Append, Body};
 
 impl Replica {
     pub(in crate::replica) fn retains_overridden_data(&self) -> bool {
-        self.context.history.overridden.is_some()
+        // Below that version, no leader could confirm the log.
+        let awaits_confirmation = self.context.config.pipeline.cluster_version >= ProtocolVersion::V8
+            && self.predates_accepted_loss(self.context.raft.term)
+            && self.lifecycle.confirmed_position != Some(self.context.get_last_position());
+        (self.context.history.overridden.is_some() || awaits_confirmation)
             && self.context.history.committed.find_member(self.context.raft.id).is_none()
             && self.context.get_last_position().index > 0
             && !self.context.store.is_installing
+    }
+
+    /// Returns whether the operator has accepted a loss of commits between the last entry of the log and `term`.
+    fn predates_accepted_loss(&self, term: u64) -> bool {
+        self.context.get_last_position().term / TERMS_PER_ACCEPTED_LOSS < term / TERMS_PER_ACCEPTED_LOSS
+    }
+
+    /// Stores the `term` of a membership notice in a retired replica, if only that term shows an accepted loss. A quorum that
+    /// resumes from old disks begins no generation.
+    pub(in crate::replica) fn record_accepted_loss(&mut self, term: u64) {
+        if self.identity.first_version.is_none()
+            && self.context.history.overridden.is_none()
+            && self.predates_accepted_loss(term)
+        {
+            self.adopt_term(term);
+        }
+    }
+
+    /// Returns the last entry that the leader of `leader_term` must have to admit this replica.
+    pub(in crate::replica) fn find_last_protected_entry(&self, leader_term: u64) -> EntryPosition {
+        let (log, committed) = (self.context.raft.store(), self.find_last_committed_entry());
+        if !self.predates_accepted_loss(leader_term) {
+            return committed;
+        }
+        let Some(entries) = log.iter_cached(committed.index + 1) else { return log.get_last() };
+        let last_data_entry =
+            entries.zip(committed.index + 1..).filter(|(entry, _)| entry.get_data().is_some()).last();
+        last_data_entry.map_or(committed, |(entry, index)| EntryPosition { term: entry.get_term(), index })
+    }
+
+    /// Returns whether `append` would replace a protected entry of this member, which has returned before its removal. An entry
+    /// of a later term before the loss may replace it, because the leader of that term had every commit.
+    pub(in crate::replica) fn replaces_protected_entry(&self, append: &Append) -> bool {
+        let (log, leader_term) = (self.context.raft.store(), self.context.raft.term);
+        if !self.predates_accepted_loss(leader_term) || !log.contains_position(append.previous) {
+            return false;
+        }
+        let protected = self.find_last_protected_entry(leader_term);
+        let terms = append.entries.iter().map(|entry| entry.get_term());
+        (terms.zip(append.previous.index + 1..=protected.index))
+            .find(|&(term, index)| !log.contains_position(EntryPosition { term, index }))
+            .is_some_and(|(term, _)| term < protected.term || self.predates_accepted_loss(term))
+    }
+
+    pub(in crate::replica) fn handle_history_confirmation(&mut self) {
+        self.context.history.overridden = None;
+        self.lifecycle.confirmed_position = Some(self.context.get_last_position());
     }
 
     pub(in crate::replica) fn send_history_query(&mut self, node: NodeId) {

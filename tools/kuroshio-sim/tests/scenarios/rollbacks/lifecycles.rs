@@ -288,3 +288,42 @@ fn identity_of_a_database_that_its_shard_has_lost_has_its_initial_sequence() {
         assert_eq!(identity.initial_sequence, INITIAL_SEQUENCE);
     });
 }
+
+/// Resumes the catalog from before the first creation of [`NAME`] at the target. Returns whether the target's gateway
+/// acknowledges a commit after another gateway has reported the database as absent.
+fn is_absent_database_served(isolated_node: Option<NodeId>) -> bool {
+    let mut disaster = start_disaster(CATALOG_LOSS, RollbackScope::DataDisk, isolated_node);
+    lose_all_operations(&mut disaster, async |gateway| {
+        gateway.create_database(TARGET).await;
+        gateway.try_commit().await.unwrap();
+    });
+    let is_absent = matches!(
+        disaster.read_commits(),
+        Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::DatabaseNotFound
+    );
+    let is_served = disaster.call_gateway(TARGET, async |gateway| gateway.try_commit().await).is_some();
+    disaster.simulation.heal_network();
+    disaster.run_operator(RECONCILIATION_TIME);
+    let [route] = disaster.list_unlisted_databases()[..] else { panic!("expected one unlisted database") };
+    disaster
+        .call_gateway(CATALOG[0], async move |gateway| gateway.catalog.adopt_database(NAME, route).await)
+        .unwrap();
+    let expected_commits = disaster.list_commits().into_keys().collect();
+    assert_eq!(disaster.read_commits().unwrap().0, expected_commits);
+    is_absent && is_served
+}
+
+#[test]
+fn connected_node_stops_serving_a_lost_first_creation_without_a_confirmation() {
+    assert!(!is_absent_database_served(None));
+}
+
+/// An open bug: see `journal/bugs/open/cut-off-node-serves-lost-creation.md`.
+#[test]
+#[should_panic(expected = "one gateway serves a database that another reports as absent")]
+fn cut_off_node_serves_no_database_that_others_report_as_absent() {
+    assert!(
+        !is_absent_database_served(Some(TARGET)),
+        "one gateway serves a database that another reports as absent"
+    );
+}
