@@ -14,3 +14,6 @@ A second model-run reading checked this against `Node::apply_topology`. **The ar
 
 A removal that waits for every node would make the test's state unreachable, but could not remove a node while another is dead, and an image would undo it. Listing removals in the nodes' files needs the same
 distribution as the rotation, and does not stop a stolen key of the authority. The review did not test what the removed node can do through the connection.
+
+A third reading tried the one further input that precedes every removal: the drain. A node could refuse a peer that its copy shows as drained until the catalog answers. That would pass the test, whose node has seen the drain,
+but not fix the bug, because a node can miss the drain too. It would also refuse a peer that was resumed since, which may be the only running node with the current topology.
