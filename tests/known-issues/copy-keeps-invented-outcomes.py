@@ -4,8 +4,8 @@
 makes the copy.
 """
 
+from deployment import get_release_binary
 from known_cluster import BINARY, Cluster, report_result, run_test
-from upgrade_cluster import get_release_binary
 
 
 def copy_database(cluster: Cluster, source: str, target: str, binary: str) -> None:

@@ -2,7 +2,7 @@
 
 import time
 
-from replication_cluster import Cluster, SetupError, run_test, wait_until
+from known_cluster import Cluster, SetupError, run_test, wait_until
 
 
 def test_local_reads(is_control):

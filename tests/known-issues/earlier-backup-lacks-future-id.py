@@ -7,8 +7,8 @@ With --control, the current release makes the second backup.
 import time
 import uuid
 
+from deployment import get_release_binary
 from known_cluster import BINARY, Cluster, report_result, run_test
-from upgrade_cluster import get_release_binary
 
 MUTATIONS = [{"op": "add", "key": ["counter"], "amount": 1}]
 

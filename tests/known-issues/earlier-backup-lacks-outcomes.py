@@ -6,8 +6,8 @@
 import subprocess
 import tempfile
 
+from deployment import get_release_binary
 from known_cluster import BINARY, Cluster, report_result, run_test
-from upgrade_cluster import get_release_binary
 
 BUNDLE = {"request_id": "order/7", "mutations": [{"op": "add", "key": ["gold"], "amount": 5}]}
 

@@ -6,14 +6,14 @@ Before `cluster finalize`, a downgrade to 3fea47d4 erases a counter of the same 
 import json
 import time
 
-from upgrade_cluster import Deployment, get_release_binary, run_scenario, wait_until
+from deployment import Deployment, get_release_binary, run_scenario, wait_until
 
 PATH = "/v1/databases/game"
 
 
 def test_erasure(workspace, is_control):
     old_binary, new_binary = get_release_binary("3fea47d4"), get_release_binary("current")
-    cluster = Deployment(workspace, {"a": "abc"}, old_binary).start_cluster()
+    cluster = Deployment(workspace, "production", {"a": "abc"}, binary=old_binary).start_cluster()
     cluster.run_command("db", "create", "game", "--home-region", "a")
 
     def restart_cluster(binary):

@@ -4,11 +4,11 @@
 """
 
 from deployment import SetupError, run_scenario
-from operator_cluster import CONFIG, OperatorCluster
+from operator_cluster import OperatorCluster
 
 
 def run_test(workspace, is_control):
-    cluster = OperatorCluster(workspace, "production", {"east": "abc"}, CONFIG).start_cluster()
+    cluster = OperatorCluster(workspace, "production", {"east": "abc"}).start_cluster()
     nodes = list(cluster.ports)
 
     def commit_value(value):

@@ -8,6 +8,7 @@ before the backup starts.
 import threading
 import time
 
+from deployment import get_release_binary
 from restore_harness import (
     BINARY,
     IS_CONTROL,
@@ -18,7 +19,6 @@ from restore_harness import (
     run_test,
     wait_until,
 )
-from upgrade_cluster import get_release_binary
 
 TIMEOUT_S = 120
 CREATION_INTERVAL_S = 2

@@ -6,19 +6,20 @@
 import shutil
 import subprocess
 
-from upgrade_cluster import Deployment, Workspace, generate_uuid7, get_release_binary, run_scenario
+from deployment import Deployment, Workspace, get_release_binary, run_scenario
+from known_cluster import create_request_id
 
 PATH = "/v1/databases/game"
 FOUNDER = "tokyo-1"
 
 
 def increment_counter(cluster: Deployment) -> None:
-    bundle = {"request_id": generate_uuid7(), "mutations": [{"op": "add", "key": ["counter"], "amount": 1}]}
+    bundle = {"request_id": create_request_id(), "mutations": [{"op": "add", "key": ["counter"], "amount": 1}]}
     cluster.require_request("POST", f"{PATH}/commit", bundle)
 
 
 def test_sole_voter_image(workspace: Workspace, is_control: bool) -> tuple[str, str]:
-    cluster = Deployment(workspace, {"tokyo": "a"}, binary=get_release_binary("08ba9a9b")).start_cluster()
+    cluster = Deployment(workspace, "production", {"tokyo": "a"}, binary=get_release_binary("08ba9a9b")).start_cluster()
     cluster.require_request("PUT", PATH, {"home_region": "tokyo"})
     increment_counter(cluster)
     cluster.stop_nodes(FOUNDER)

@@ -5,7 +5,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from replication_cluster import Cluster, SetupError, create_request_id, run_test
+from known_cluster import Cluster, SetupError, create_request_id, run_test
 
 RTT_MS = 150
 
