@@ -1,5 +1,7 @@
 //! Large results and requests that are in transit. A test ends the transit of a message by dropping it.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use kuroshio_budget::ByteBudget;
 use kuroshio_proto::*;
@@ -8,6 +10,7 @@ use kuroshio_routing::*;
 const SHARD: ShardId = ShardId::new(RegionId(0), 1);
 const LEADER: NodeId = NodeId(0);
 const GATEWAY: NodeId = NodeId(1);
+const REMOTE_GATEWAY: NodeId = NodeId::new(RegionId(1), 0);
 const TIMEOUT_US: u64 = 10_000_000;
 
 /// Returns the routers of `GATEWAY` and `LEADER`. A caller is whether it has stopped waiting.
@@ -18,6 +21,15 @@ fn create_routers() -> [Router<bool>; 2] {
         router.set_cancellation_check(|&is_cancelled| is_cancelled);
         router
     })
+}
+
+/// Returns the router of `REMOTE_GATEWAY`, that of its ingress `LEADER`, and the result budget of the ingress.
+fn create_relay() -> (Router<bool>, Router<bool>, Arc<ByteBudget>) {
+    let ([_, mut ingress], budget) = (create_routers(), ByteBudget::new("tests", 10 << 20));
+    ingress.set_result_budget(budget.clone());
+    let mut gateway = Router::new(REMOTE_GATEWAY, RouterConfig::default(), 0);
+    gateway.set_region(SHARD.get_region(), &[LEADER]);
+    (gateway, ingress, budget)
 }
 
 fn take_messages(router: &mut Router<bool>) -> Vec<Bytes> {
@@ -130,17 +142,13 @@ fn largest_result_becomes_a_message_in_its_own_buffer() {
 
 #[test]
 fn relayed_reads_stay_within_the_share_of_their_gateway() {
-    let ([_, mut ingress], budget) = (create_routers(), ByteBudget::new("tests", 10 << 20));
-    ingress.set_result_budget(budget.clone());
-    let remote_node = NodeId::new(RegionId(1), 0);
-    let mut gateway = Router::new(remote_node, RouterConfig::default(), 0);
-    gateway.set_region(SHARD.get_region(), &[LEADER]);
+    let (mut gateway, mut ingress, budget) = create_relay();
     let mut relay_request = |operation: &Operation, result_bytes: usize| {
         let route = Route { shard: SHARD, database: DatabaseId::FIRST_TENANT };
         gateway.submit_request(Now::default(), false, ShardRequest::new(route, operation), TIMEOUT_US);
         take_messages(&mut gateway)
             .iter()
-            .for_each(|message| deliver_message(&mut ingress, remote_node, message));
+            .for_each(|message| deliver_message(&mut ingress, REMOTE_GATEWAY, message));
         let [RouterOutput::Request(address, _)] = ingress.take_outputs()[..] else {
             panic!("expected an execution")
         };
@@ -164,17 +172,13 @@ fn relayed_reads_stay_within_the_share_of_their_gateway() {
 
 #[test]
 fn result_of_the_ingress_own_replica_counts_once() {
-    let ([_, mut ingress], budget) = (create_routers(), ByteBudget::new("tests", 10 << 20));
-    ingress.set_result_budget(budget.clone());
-    let remote_node = NodeId::new(RegionId(1), 0);
-    let mut gateway = Router::new(remote_node, RouterConfig::default(), 0);
-    gateway.set_region(SHARD.get_region(), &[LEADER]);
+    let (mut gateway, mut ingress, budget) = create_relay();
     for is_in_place in [false, true] {
         let route = Route { shard: SHARD, database: DatabaseId::FIRST_TENANT };
         let request = ShardRequest::new(route, &Operation::Read(ReadRequest::default()));
         gateway.submit_request(Now::default(), false, request, TIMEOUT_US);
         for message in take_messages(&mut gateway) {
-            deliver_message(&mut ingress, remote_node, &message);
+            deliver_message(&mut ingress, REMOTE_GATEWAY, &message);
         }
         let [RouterOutput::Request(address, _)] = ingress.take_outputs()[..] else {
             panic!("expected an execution")
@@ -194,16 +198,14 @@ fn result_of_the_ingress_own_replica_counts_once() {
 
 /// Relays a commit whose first result exceeds the gateway's share, and returns the results for its `second_reply`.
 fn repeat_discarded_commit(second_reply: ShardReply) -> Vec<Bytes> {
-    let ([_, mut ingress], budget) = (create_routers(), ByteBudget::new("tests", 10 << 20));
-    ingress.set_result_budget(budget.clone());
-    let remote_node = NodeId::new(RegionId(1), 0);
-    let mut gateway = Router::new(remote_node, RouterConfig::default(), 0);
-    gateway.set_region(SHARD.get_region(), &[LEADER]);
-    let mut unsent_results = budget.create_reservation(Some(remote_node.0.into()));
+    let (mut gateway, mut ingress, budget) = create_relay();
+    let mut unsent_results = budget.create_reservation(Some(REMOTE_GATEWAY.0.into()));
     unsent_results.force_bytes(unsent_results.get_free_bulk_bytes());
     // Returns the size of the ingress's last message, and the results of the gateway.
     let mut relay_commit = |gateway: &mut Router<bool>, reply: ShardReply| {
-        take_messages(gateway).iter().for_each(|message| deliver_message(&mut ingress, remote_node, message));
+        take_messages(gateway)
+            .iter()
+            .for_each(|message| deliver_message(&mut ingress, REMOTE_GATEWAY, message));
         let address = ingress.take_outputs().into_iter().find_map(|output| match output {
             RouterOutput::Request(address, _) => Some(address),
             _ => None,
@@ -242,12 +244,8 @@ fn refusal_after_a_discarded_result_excludes_no_effect() {
 
 #[test]
 fn growing_backlog_of_discarded_outcomes_ends_no_commit() {
-    let ([_, mut ingress], budget) = (create_routers(), ByteBudget::new("tests", 10 << 20));
-    ingress.set_result_budget(budget.clone());
-    let remote_node = NodeId::new(RegionId(1), 0);
-    let mut gateway = Router::new(remote_node, RouterConfig::default(), 0);
-    gateway.set_region(SHARD.get_region(), &[LEADER]);
-    let mut unsent_results = budget.create_reservation(Some(remote_node.0.into()));
+    let (mut gateway, mut ingress, budget) = create_relay();
+    let mut unsent_results = budget.create_reservation(Some(REMOTE_GATEWAY.0.into()));
     unsent_results.force_bytes(unsent_results.get_free_bulk_bytes());
     let (large_outcome, mut answer_count) = (Bytes::from(vec![0; 1 << 20]), 0);
     for index in 0..300 {
@@ -259,7 +257,7 @@ fn growing_backlog_of_discarded_outcomes_ends_no_commit() {
         gateway.submit_request(now, false, ShardRequest::new(route, &commit), TIMEOUT_US);
         take_messages(&mut gateway)
             .iter()
-            .for_each(|message| deliver_message_at(now, &mut ingress, remote_node, message));
+            .for_each(|message| deliver_message_at(now, &mut ingress, REMOTE_GATEWAY, message));
         for output in ingress.take_outputs() {
             if let RouterOutput::Request(address, request) = output {
                 let size_bytes = if request.route.database.0.is_multiple_of(3) { 1 } else { 1 << 20 };
