@@ -75,7 +75,7 @@ does not answer. An idle node sends one query per peer every 30 s. TTLs are refu
 From protocol 8, one bit of each Raft message marks a disputed clock. Throughput was not measured.
 
 **What remains.** A region that starts with wrong clocks while it reaches no other is believed. So is a majority of the cluster that is slow, by a node that is its region's sole
-outlier, and such a node also follows a fast one. Two correct voters of one region never do.
+outlier, and such a node also follows a fast one. Two correct voters of one region never do. `majority_that_starts_with_fast_clocks_in_the_only_region_expires_no_key` is an expected failure.
 
 **The simulator.** Its founders defer their first comparison for 30 s, and a reset time stays unnoticed for 120 s, so that the earlier scenarios still test the quorum time alone.
 With a comparison at the founding, `catalog_requests_do_not_grow_with_the_node_count` counted 164 requests instead of at most 120, because the founding of 216 nodes took another second.

@@ -3,7 +3,7 @@
 - **Trigger.** `allow_proxied_kv_writes`, which waived [the guard against re-sending](../../decisions/kv-resend-guard.md).
 - **Fix.** The setting is gone, and a node refuses to start with it. The gateway's own tests now use the signatures of stock clients.
 - **Tests.** `write_that_is_resent_through_a_proxy_applies_at_most_once`, `invalid_config_names_the_field`.
-- **Limit.** A false `no_http_proxy = true`, together with a proxy that reproduces a direct client's signature. None of the tested proxies does.
+- **Limit.** A false `no_http_proxy = true`, together with a proxy that reproduces a direct client's signature. None of the tested products does. The expected failure `sum_applies_once_behind_an_undeclared_proxy` has a proxy that does.
 
 ## Why the node can only refuse
 

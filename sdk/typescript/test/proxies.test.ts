@@ -21,19 +21,20 @@ await cluster.restartNode(node);
 const admin = new Client({ gatewayUrls: [node.url], token: cluster.admin_token });
 
 /** Returns its URL, and the first copy of each POST request, which it has delayed while the node answered the second. */
-async function startProxy(context: TestContext) {
+async function startProxy(context: TestContext, nodeUrl = node.url, removesAddress = false) {
   const delayedCopies: (() => Promise<IncomingMessage>)[] = [];
   const server = createServer((request, response) => {
     void text(request).then(async (body) => {
       const { method, headers } = request;
       const sendCopy = () =>
         new Promise<IncomingMessage>((resolve, reject) =>
-          sendRequest(node.url + request.url!, { method, headers }, resolve)
+          sendRequest(nodeUrl + request.url!, { method, headers }, resolve)
             .on("error", reject)
             .end(body),
         );
       if (method === "POST") delayedCopies.push(sendCopy);
       const reply = await sendCopy();
+      if (removesAddress) delete reply.headers["kuroshio-client-address"];
       reply.pipe(response.writeHead(reply.statusCode!, reply.headers));
     });
   });
@@ -50,6 +51,19 @@ async function listRefusedCommits(name: string, url: string, callCount: number, 
   return outcomes.flatMap((outcome) =>
     outcome.status === "unknown" && outcome.message.includes("max_commits_per_s") ? [outcome] : [],
   );
+}
+
+/** Sends `delayedCopies` until `requestId` has committed. */
+async function waitForDelayedCommit(
+  name: string,
+  requestId: string,
+  delayedCopies: (() => Promise<IncomingMessage>)[],
+) {
+  await waitUntil("a delayed copy has applied", async () => {
+    if ((await admin.getDatabase(name).lookup(requestId)).status === "committed") return true;
+    for (const sendCopy of delayedCopies) await text(await sendCopy());
+    return false;
+  });
 }
 
 for (const callCount of [1, 20]) {
@@ -82,13 +96,26 @@ for (const callCount of [1, 20]) {
       });
     }
     await admin.createDatabase({ name, homeRegion: node.region, maxCommitsPerS: null });
-    for (const requestId of requestIds) {
-      await waitUntil("a delayed copy has applied", async () => {
-        if ((await admin.getDatabase(name).lookup(requestId)).status === "committed") return true;
-        for (const sendCopy of delayedCopies) await text(await sendCopy());
-        return false;
-      });
-    }
+    for (const requestId of requestIds) await waitForDelayedCommit(name, requestId, delayedCopies);
+  });
+}
+
+// Expected failures: see `journal/bugs/open/hidden-proxy-applies-refused-commit.md`. They assert the wrong reason.
+for (const [name, nodeUrl, removesAddress] of [
+  ["no-http-proxy", declaredNode.url, false],
+  ["removed-address", node.url, true],
+] as const) {
+  test(`with ${name}, a commit that is rate_limited behind a proxy still applies`, async (context) => {
+    await admin.createDatabase({ name, homeRegion: node.region, maxCommitsPerS: 1 });
+    const { url, delayedCopies } = await startProxy(context, nodeUrl, removesAddress);
+    let requestId: string | undefined;
+    await waitUntil("a commit is rate_limited", async () => {
+      requestId = (await listRefusedCommits(name, url, 1)).find(({ reason }) => reason === "rate_limited")?.requestId;
+      return requestId !== undefined;
+    });
+    await admin.createDatabase({ name, homeRegion: node.region, maxCommitsPerS: null });
+    assert.notEqual((await admin.getDatabase(name).lookup(requestId!)).status, "committed");
+    await waitForDelayedCommit(name, requestId!, delayedCopies);
   });
 }
 

@@ -71,6 +71,16 @@ fn purge_and_erasure_remove_the_claimed_entries_of_their_range() {
     }
 }
 
+/// A known issue: see `journal/bugs/open/purge-leaves-claimed-entries-until-finalize.md`.
+#[test]
+#[should_panic(expected = "a claimed entry has outlived its range")]
+fn purge_and_erasure_remove_claimed_entries_before_the_finalization() {
+    let mut host = start_versioned_host(ProtocolVersion::FIRST);
+    create_leases(&mut host, &key!["player"], 1);
+    host.execute_mutations(build_purge_and_erasure(KeyRange::from_prefix(&key!["player"]))).unwrap();
+    assert_eq!(count_leases(&mut host), 0, "a claimed entry has outlived its range");
+}
+
 /// Returns up to `max_part_count` parts, of which one is a byte prefix of another.
 fn generate_key(random: &mut StdRng, max_part_count: usize) -> Key {
     let parts = [key!["a"], key!["a\0"], key![1], key![true]];

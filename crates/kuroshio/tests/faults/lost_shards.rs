@@ -37,6 +37,38 @@ async fn operator_continues_shards_that_have_lost_every_disk() {
     cluster.create_database("game", "us-west").await;
 }
 
+/// A limit: see `journal/bugs/fixed/shard-without-replica-cannot-be-given-up.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the catalog does not continue")]
+async fn operator_continues_a_catalog_that_has_lost_every_disk() {
+    let mut cluster = TestCluster::start(&["--regions=2", "--rtt-ms=20"]).await;
+    cluster.create_database("game", "us-west").await;
+    let mut lost_names = cluster.list_node_names();
+    let last_name = lost_names.pop().unwrap();
+    futures::future::join_all(lost_names.iter().map(|name| cluster.kill_node(name))).await;
+    // The last node keeps its copy of the catalog, unless a repair has given it a replica.
+    if cluster.read_status(&last_name).await.replicas.iter().any(|replica| replica.shard == "0.0") {
+        cluster.kill_node(&last_name).await;
+        lost_names.push(last_name);
+    }
+    for name in &lost_names {
+        reset_directory(cluster.get_data_directory(name)).unwrap();
+        cluster.restart_node(name);
+    }
+    let cluster_flag = format!("--cluster={}", cluster.get_cluster_path().display());
+    wait_until("the first node is ready after the override", async || {
+        let output = run_program(&["force-recovery", &cluster_flag, "--accept-data-loss"]);
+        let errors = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !errors.contains("the catalog needs a running voter"),
+            "the catalog does not continue: {errors}"
+        );
+        cluster.is_node_ready(&lost_names[0]).await
+    })
+    .await;
+    cluster.create_database("later", "us-west").await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn sole_voter_enforces_a_revocation_and_confirms_no_change() {
     let mut cluster = TestCluster::start(&["--regions=1"]).await;

@@ -63,6 +63,21 @@ async fn node_without_no_http_proxy_requires_a_request_id() {
     }
 }
 
+/// A limit: see `journal/bugs/fixed/proxied-kv-write-applies-twice.md`. The nodes of `kuroshio dev` have `no_http_proxy = true`.
+#[tokio::test]
+#[should_panic(expected = "uses_request_ids is false, and the total 200")]
+async fn sum_applies_once_behind_an_undeclared_proxy() {
+    let cluster = start_cluster(&[]).await;
+    for uses_request_ids in [true, false] {
+        let mut command =
+            build_script_command(Runtime::Node, "resent_sum.mjs", &cluster.file.nodes[0].url, &cluster);
+        let output = command.env("USE_REQUEST_IDS", uses_request_ids.to_string()).output().await.unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let total = String::from_utf8(output.stdout).unwrap();
+        assert!(total.trim() == "100", "uses_request_ids is {uses_request_ids}, and the total {total}");
+    }
+}
+
 #[tokio::test]
 async fn nginx_does_not_buffer_an_event_stream() {
     let cluster = start_cluster(&[]).await;

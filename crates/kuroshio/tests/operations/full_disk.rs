@@ -9,11 +9,12 @@ use kuroshio_client::{
     BundleBuilder, Client, ClientConfig, CommitOutcome, Database, UnknownReason, Value, key,
 };
 use rand::RngCore;
-use rustix::process::Signal;
+use rustix::process::{Resource, Rlimit, Signal, setrlimit};
 
 use crate::common::{SmallFileSystem, wait_until};
 use crate::deployment::Deployment;
 use crate::load::{assert_committed, increment_counter, read_counter};
+use crate::volatile_disk::VolatileDisk;
 
 const FILE_SYSTEM_MIB: u32 = 768;
 const VALUE_BYTES: usize = 60_000;
@@ -252,4 +253,38 @@ async fn node_whose_disk_fills_during_a_flush_waits_and_loses_nothing() {
         }
     }
     assert!(!deployment.read_log(0).contains("corrupt"));
+}
+
+/// A known issue: see `journal/bugs/open/full-disk-fails-fsync.md`.
+#[tokio::test]
+#[should_panic(expected = "the failed sync has ended the node")]
+async fn node_outlasts_a_sync_that_finds_no_space() {
+    // The node inherits the limit, so its abort leaves no core file.
+    setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
+    let mut deployment = Deployment::found_cluster(&["east"], "");
+    let mut disk = VolatileDisk::new(&deployment.get_machine_directory(0));
+    disk.sync_files();
+    deployment.spawn_node(0, disk.attach_command(deployment.build_node_command(0)));
+    deployment.wait_until_healthy().await;
+    let game = deployment.create_database("game").await;
+    assert_committed(increment_counter(&game).await);
+
+    disk.fail_syncs();
+    let has_ended = tokio::select! {
+        is_success = deployment.wait_for_exit(0) => !is_success,
+        outcome = game.commit(BundleBuilder::new().set_value(key!["unsynced"], 1)) => {
+            assert!(matches!(outcome, CommitOutcome::Unknown { .. }), "outcome is {outcome:?}");
+            false
+        }
+    };
+    if !has_ended {
+        deployment.signal_node(0, Signal::KILL);
+        deployment.wait_for_exit(0).await;
+    }
+    let log = deployment.read_log(0);
+    assert!(log.contains("No space left on device"), "{log}");
+    disk.discard_unsynced_writes();
+    deployment.start_cluster().await;
+    assert_eq!(read_counter(&game).await, Value::Int(1));
+    assert!(!has_ended, "the failed sync has ended the node");
 }

@@ -57,6 +57,11 @@ impl VolatileDisk {
         kuroshio_node::files::write_private_file(&path, text.as_bytes()).unwrap();
     }
 
+    /// Fails each sync with `ENOSPC` until the next power loss, as a full disk with a late allocation does.
+    pub fn fail_syncs(&self) {
+        fs::write(self.record_directory.path().join("full"), "").unwrap();
+    }
+
     /// Completes a power loss. The process must have ended.
     pub fn discard_unsynced_writes(&mut self) {
         let inode = self.root.metadata().unwrap().ino().to_string();

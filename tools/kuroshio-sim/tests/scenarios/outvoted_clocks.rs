@@ -163,6 +163,16 @@ fn fast_clocks_of_one_region_expire_neither_a_key_nor_a_request_id() {
     }
 }
 
+/// A limit: see `journal/decisions/node-clock.md`.
+#[test]
+#[should_panic(expected = "the lock has expired early")]
+fn majority_that_starts_with_fast_clocks_in_the_only_region_expires_no_key() {
+    let mut scenario = start_regions(&[3]);
+    let deadline_ms = acquire_lock(&mut scenario, 60_000);
+    boot_with_offset(&mut scenario, &[A, B], HOUR_MS);
+    assert_lock_ends_at(&mut scenario, deadline_ms);
+}
+
 #[test]
 fn region_whose_clocks_differ_from_those_of_most_regions_refuses_ttls() {
     for offset_ms in [HOUR_MS, -HOUR_MS] {

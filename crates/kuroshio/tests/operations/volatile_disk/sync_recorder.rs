@@ -8,6 +8,7 @@
 //! | `INODE.link` | A hard link to a file, which has its unsynced bytes and prevents the reuse of its number |
 //!
 //! If the file `trigger` exists there, the process kills itself in place of syncing a path that contains its text.
+//! If the file `full` exists there, each sync below the root fails with `ENOSPC`.
 
 use std::ffi::c_int;
 use std::os::unix::fs::MetadataExt;
@@ -16,11 +17,13 @@ use std::sync::Mutex;
 use std::{env, fs, io};
 
 const SIGKILL: c_int = 9;
+const ENOSPC: c_int = 28;
 /// Keeps an earlier record from replacing a later one.
 static RECORD_LOCK: Mutex<()> = Mutex::new(());
 
 unsafe extern "C" {
     safe fn raise(signal: c_int) -> c_int;
+    safe fn __errno_location() -> *mut c_int;
 }
 
 /// Returns the metadata of `path`, or `None` if another thread has removed it.
@@ -35,13 +38,17 @@ fn retain_inode(path: &Path, record_directory: &Path) -> io::Result<Option<fs::M
     Ok(Some(metadata))
 }
 
-fn record_sync(descriptor: c_int) -> io::Result<()> {
+/// Returns whether the sync succeeds.
+fn record_sync(descriptor: c_int) -> io::Result<bool> {
     let [root, record_directory] =
         ["VOLATILE_DISK_ROOT", "VOLATILE_DISK_RECORDS"].map(|name| PathBuf::from(env::var_os(name).unwrap()));
     let descriptor_path = PathBuf::from(format!("/proc/self/fd/{descriptor}"));
     let path = descriptor_path.read_link()?;
     if !path.starts_with(root) {
-        return Ok(());
+        return Ok(true);
+    }
+    if record_directory.join("full").exists() {
+        return Ok(false);
     }
     let _guard = RECORD_LOCK.lock().unwrap();
     if fs::read_to_string(record_directory.join("trigger"))
@@ -72,13 +79,18 @@ fn record_sync(descriptor: c_int) -> io::Result<()> {
     }
     let temporary_path = record_directory.join("record.tmp");
     fs::write(&temporary_path, content)?;
-    fs::rename(temporary_path, record_directory.join(descriptor_path.metadata()?.ino().to_string()))
+    fs::rename(temporary_path, record_directory.join(descriptor_path.metadata()?.ino().to_string()))?;
+    Ok(true)
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn fsync(descriptor: c_int) -> c_int {
-    record_sync(descriptor).unwrap();
-    0
+    if record_sync(descriptor).unwrap() {
+        return 0;
+    }
+    // SAFETY: the pointer refers to the `errno` of this thread.
+    unsafe { *__errno_location() = ENOSPC };
+    -1
 }
 
 #[unsafe(no_mangle)]
