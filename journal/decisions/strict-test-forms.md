@@ -227,4 +227,36 @@ Three earlier reproductions had set-ups that failed. Repaired copies ran on a re
 
 `snapshot_does_not_fill_the_disk_of_a_voter` failed once, at a load of 230 on 32 cores. It paused its follower for so long that an idle shard removed it, and a learner gets no space of the reserve; it is unchanged.
 The upgrade test read the metrics of a node that all peers refuse, which now serves only its health gauges. It reads them after that node's upgrade instead. A first guess, a late token lease, was wrong.
-`lost_object_is_named_although_the_manifest_does_not_count_it` removes all objects of a run, because the last one may have no commit. Neither change has had a review.
+`lost_object_is_named_although_the_manifest_does_not_count_it` removes all objects of a run, because the last one may have no commit. The next section reviews both.
+
+## Review of the last changes before `35baf037`
+
+This model-run review read the changes below, and ran the restored forms. The reviewing model wrote none of the changes.
+
+| Test | What it had lost | Restored form |
+|---|---|---|
+| The upgrade test | The count of malformed messages of the node that its peers refuse. It read that of the next process | That node has `allow_anonymous_metrics`, and both counts are read. It passes |
+| `lost_object_is_named_although_the_manifest_does_not_count_it` | The loss of one object of a run that has several | Each object alone, and then all. A third backup has idle runs, so that such objects occur. It passes |
+| `largest_result_at_a_gateway_excludes_no_read_from_its_replicas` (`a2a10820`) | The reads after the release of the result | It passes with them |
+| `quota_check_refuses_only_the_writes_that_the_shard_would_reject` (`16d78b71`) | It was removed, with the exact boundary of the quota | `only_the_writes_that_exceed_the_quota_fail` passes |
+| The two tests of remote Deno writes beyond the quota (`16d78b71`) | They were removed, although their bug returned | An [expected failure](../bugs/open/kv-write-error-lacks-cause.md), and another for a wrong type |
+| `many_databases_share_the_bound_of_a_remote_log_and_a_light_one_passes_it` (`5000e6af`) | It was removed, and the suite does not run the script of its bug | An [expected failure](../bugs/open/many-databases-delay-remote-log.md) with the bound of its first round |
+| `member_that_is_cut_from_the_other_members_commits_through_their_regions` | Its bound rose from 580 to 902 ms, although from the 4th second instead of the 6th. It has only seed 0 | Two [expected failures](../bugs/open/cut-member-takes-long-detour.md). None of 16 seeds passes with 580 ms, and 3 have refusals |
+| `commits_leave_a_slow_or_lossy_path_and_stay_away` | Nothing, but its 3 s fail with 8 of 32 seeds | An [expected failure](../bugs/open/lossy-path-is-left-late.md) over up to 49 seeds, and six further seeds that pass with the former 6 s |
+| `bulk_load_and_cold_reads_of_default_clients_are_not_refused` | It was ignored | The suite runs it alone. It passed 15 of 15 runs at a load of about 75 on 32 cores |
+| The two ignored tests of slow leaders in `seeds.rs` | As expected failures, the suite ran them up to their first failure | The suite runs 800 seeds of each, which is over the former mean distance between failures. They pass, in 7 CPU minutes |
+
+| Still weaker | Reason |
+|---|---|
+| The other 7,200 seeds of each of those two | They would take about an hour of CPU time |
+| The two tests of paths above still have seed 0 | An unrelated change can fail them, with about one chance in four and in five. Their limits are unchanged |
+| `quota_check_accepts_a_write_whose_key_is_deleted_during_it`, `result_beyond_its_budget_shares_the_excess_with_the_local_gateway`, `unevaluated_bundles_count_toward_a_remote_log_for_a_limited_time` | Removed with the mechanisms that they called |
+| The refused bulk load that caused `5000e6af` | No test guards against its return |
+
+| Verdict | Tests |
+|---|---|
+| As strict | `placement_settles_with_loads_near_the_hot_threshold` was also ignored as an expected failure, and was not run. `refusal-ignores-earlier-transmission.patch` plants the same bug. The other edits of `5000e6af` follow a signature |
+| As strict | `hot_counter_does_not_stall_through_failovers_on_saturated_cores`. `ledger.rs` repeats a call after any `unavailable`, but the SDK returns that before its 120 s only when it sheds an overload, and after them the test fails. A shed call reports its last retryable error, so a narrower rule would fail at random. The unsaturated test repeats nothing |
+| Changed with the behavior | The inverted test of `a2a10820` asserted a refusal that was itself a bug; the memory bound has its script. `write_beyond_the_size_quota_reports_its_cause_over_http2` is an expected failure again, and `rejection_over_http2_does_not_report_disabled_writes` expects the unspecified status again |
+
+The three repaired reproductions pass on a release build of `35baf037`. The variant in which the absent node returns beside an empty disk still waits for an operator, also in its control; after `--confirm-current-disks` it has every commit.

@@ -1,6 +1,6 @@
 # Many overloaded region-survivable databases get others of their shard refused
 
-Found by reading, and reproduced by a model-run test. `tests/known-issues/many-databases-delay-remote-log.py` shows it.
+Found by reading, and reproduced by a model-run test. `tests/known-issues/many-databases-delay-remote-log.py` shows it, and `many_databases_share_the_bound_of_a_remote_log_and_a_light_one_passes_it` its cause.
 
 - **Symptom.** 40 databases were offered 60 commits/s of 200 kB in total, over links of 40 Mbit/s. 38% of the small commits of three other databases got 429, and the rest took up to 9 s.
 - **Cause.** Each database may have 1 MiB uncommitted. A database also takes the log for stalled, and lifts its bound, when its *own* batch has waited for 2 s behind the others.

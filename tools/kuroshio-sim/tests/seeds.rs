@@ -39,6 +39,13 @@ fn assert_runs_pass(first_seed: u64, seed_interval: u64, seed_count: u64) {
     assert!(report.failures.is_empty(), "{:?}", report.failures);
 }
 
+/// The first tenth of each of the next two tests.
+#[test]
+fn saturated_leader_and_leader_in_a_slow_region_keep_their_shards_in_800_runs() {
+    assert_runs_pass(1_049_111, 160, 800);
+    assert_runs_pass(1_089_367, 160, 800);
+}
+
 #[test]
 #[ignore = "the 8,000 runs take over 15 CPU minutes"]
 fn leader_that_its_own_load_saturates_keeps_its_shards() {

@@ -357,3 +357,56 @@ async fn expired_row_can_be_replaced_at_the_quota() {
     assert!(send_to_full_database(&gateway, deletion).await.is_ok(), "the deletion is refused");
     assert_eq!(send_to_full_database(&gateway, write).await, Ok(AtomicWriteStatus::AwSuccess));
 }
+
+#[tokio::test]
+async fn only_the_writes_that_exceed_the_quota_fail() {
+    use AtomicWriteStatus::{AwCheckFailure, AwSuccess, AwUnspecified};
+    use MutationType::{MDelete, MSet, MSetSuffixVersionstampedKey};
+    // One row with a key of 3 bytes and a value of 100.
+    let gateway = start_with_quota("home", 119).await;
+    for (mutations, expected_status) in [
+        (&[(MSet, "a", 101)][..], AwUnspecified),
+        (&[(MSet, "a", 100)], AwSuccess),
+        (&[(MSet, "a", 101), (MSet, "a", 100)], AwSuccess),
+        (&[(MSet, "b", 0)], AwUnspecified),
+        (&[(MSet, "b", 100), (MDelete, "a", 0)], AwSuccess),
+        (&[(MDelete, "b", 0), (MSetSuffixVersionstampedKey, "b", 79)], AwUnspecified),
+        (&[(MDelete, "b", 0), (MSetSuffixVersionstampedKey, "b", 78)], AwSuccess),
+        (&[(MSetSuffixVersionstampedKey, "b", 0)], AwUnspecified),
+    ] {
+        let result = send_to_full_database(&gateway, build_bytes_write(mutations)).await;
+        assert_eq!(result, Ok(expected_status), "mutations are {mutations:?}");
+    }
+    let checks = vec![Check { key: key!["a"].to_vec(), versionstamp: vec![1; 10] }];
+    let write = AtomicWrite { checks, ..build_bytes_write(&[(MSet, "a", 100)]) };
+    assert_eq!(send_to_full_database(&gateway, write).await, Ok(AwCheckFailure));
+}
+
+/// Sends `write`, which the shard rejects, and requires `expected_cause` in the reply.
+async fn assert_rejection_cause(gateway: &TestGateway, write: AtomicWrite, expected_cause: &str) {
+    match send_to_full_database(gateway, write).await {
+        Err(text) => assert!(text.contains(expected_cause), "text is {text:?}"),
+        // After the headers, the only other status would report that writes are disabled.
+        Ok(AtomicWriteStatus::AwUnspecified) => panic!("the reply lacks the cause {expected_cause:?}"),
+        Ok(status) => panic!("status is {status:?}, expected a rejection"),
+    }
+}
+
+/// A known issue: see `journal/bugs/open/kv-write-error-lacks-cause.md`.
+#[tokio::test]
+#[should_panic(expected = "the reply lacks the cause")]
+async fn remote_write_beyond_the_size_quota_reports_its_cause() {
+    let gateway = start_with_quota("east", 1).await;
+    let write = build_bytes_write(&[(MutationType::MSet, "a", 1)]);
+    assert_rejection_cause(&gateway, write, "quota_exceeded").await;
+}
+
+/// The same known issue.
+#[tokio::test]
+#[should_panic(expected = "the reply lacks the cause")]
+async fn remote_sum_of_a_wrong_type_reports_its_cause() {
+    let gateway = start_with_quota("east", 1000).await;
+    let write = build_bytes_write(&[(MutationType::MSet, "gold", 1)]);
+    assert_eq!(send_to_full_database(&gateway, write).await, Ok(AtomicWriteStatus::AwSuccess));
+    assert_rejection_cause(&gateway, AtomicWrite::decode(&encode_sum(None)[..]).unwrap(), "type").await;
+}

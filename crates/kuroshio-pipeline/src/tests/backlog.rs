@@ -114,6 +114,29 @@ fn saturated_log_holds_bundles_back_but_a_stalled_one_does_not() {
     assert!(host.pipeline.has_bundle_capacity(DATABASE));
 }
 
+/// A known issue: see `journal/bugs/open/many-databases-delay-remote-log.md`.
+#[test]
+#[should_panic(expected = "the remote log has no shared bound")]
+fn many_databases_share_the_bound_of_a_remote_log_and_a_light_one_passes_it() {
+    let mut host = start_default_host();
+    let databases = Vec::from_iter((1..=40).map(|index| DatabaseId(DATABASE.0 + index)));
+    for &database in &databases {
+        host.send_request(database, Operation::Configure { revision: 1, settings: Default::default() });
+    }
+    host.run_until_idle();
+    host.pipeline = host.pipeline.with_remote_replicas(true);
+    let mut bundle_count = 0;
+    for database in databases {
+        if host.pipeline.has_bundle_capacity(database) {
+            host.send_mutations(database, vec![build_set(key!["save"], 200_000)]);
+            host.run_evaluation();
+            bundle_count += 1;
+        }
+    }
+    assert!(host.pipeline.has_bundle_capacity(DATABASE));
+    assert!(bundle_count <= 6, "the remote log has no shared bound: bundle_count is {bundle_count}");
+}
+
 #[test]
 fn remote_log_takes_what_it_has_recently_committed() {
     let mut host = start_default_host();

@@ -55,31 +55,42 @@ async fn back_up_all(cluster: &TestCluster, location: &str) -> String {
 async fn lost_object_is_named_although_the_manifest_does_not_count_it() {
     let cluster = start_cluster().await;
     let database = cluster.create_database("game", REGION).await;
-    for (name, selection) in [("sole", "game"), ("all", "--all")] {
+    for (name, selection, run_count) in [("sole", "game", 1), ("all", "--all", 1), ("idle", "--all", 2)] {
         let location = build_path(&cluster, name);
         let (backup, manifest_path) =
             (format!("backup {selection} --to {location}"), format!("{location}/manifest.json"));
         let (mut manifests, mut sequences, mut start_indexes) = (Vec::new(), Vec::new(), Vec::new());
         for _ in 0..4 {
             sequences.push(push_value(&database).await);
-            // A run of `--all` can store a second object, without a commit.
+            // A run of `--all` can store a further object without a commit, and a repeated run does.
             start_indexes.push(list_objects(&location, "feed-").len());
-            run_json_command(&cluster, &backup).await;
+            for _ in 0..run_count {
+                run_json_command(&cluster, &backup).await;
+            }
             manifests.push(fs::read(&manifest_path).unwrap());
         }
         fs::write(&manifest_path, &manifests[0]).unwrap();
         let paths = list_objects(&location, "feed-");
         // An earlier release writes no receipts, so only a later object shows the loss.
-        for (lost_paths, has_receipts) in
-            [(&paths[start_indexes[3]..], true), (&paths[start_indexes[2]..start_indexes[3]], false)]
-        {
+        let runs = [(&paths[start_indexes[3]..], true), (&paths[start_indexes[2]..start_indexes[3]], false)];
+        // Each object of a run is lost alone, and then all of them together.
+        let losses = runs.into_iter().flat_map(|(run_paths, has_receipts)| {
+            let selections = run_paths.chunks(1).chain((run_paths.len() > 1).then_some(run_paths));
+            selections.map(move |lost_paths| (lost_paths, has_receipts))
+        });
+        for (lost_paths, has_receipts) in losses {
             if !has_receipts {
                 list_objects(&location, "receipt-").iter().for_each(|path| fs::remove_file(path).unwrap());
             }
             let contents = Vec::from_iter(lost_paths.iter().map(|path| fs::read(path).unwrap()));
             let restore = format!("restore copy --source game --from {location}");
             lost_paths.iter().for_each(|path| fs::remove_file(path).unwrap());
-            for command_line in [&restore, &format!("{restore} --sequence {}", sequences[3]), &backup] {
+            let point_restore = format!("{restore} --sequence {}", sequences[3]);
+            // The last commit needs no object after its own.
+            let is_point_affected = lost_paths[0] <= paths[start_indexes[3]];
+            for command_line in
+                [&restore, &backup].into_iter().chain(is_point_affected.then_some(&point_restore))
+            {
                 assert_failure(
                     &run_command(&cluster, command_line).await,
                     &format!("{} is missing", get_file_name(&lost_paths[0])),

@@ -106,13 +106,16 @@ async fn largest_result_at_a_gateway_excludes_no_read_from_its_replicas() {
         let request = cluster.http.post(url).bearer_auth(&cluster.file.admin_token);
         request.json(&json!({"keys": vec![[0]; 315]})).send().await.unwrap()
     };
-    wait_until("the leader answers while its gateway holds a result", async || {
+    let leader_index = wait_until("the leader answers while its gateway holds a result", async || {
         let (_, description) = cluster.send_request(&nodes[0].name, "GET", "/v1/databases/rows", None).await;
         let leader_index = nodes.iter().position(|node| description["leader"] == node.name)?;
         let (unread_response, response) = (send_read(leader_index).await, send_read(leader_index + 1).await);
-        (unread_response.status() == 200 && response.status() == 200).then_some(())
+        (unread_response.status() == 200 && response.status() == 200).then_some(leader_index)
     })
     .await;
+    for index in [leader_index + 1, leader_index] {
+        wait_until("the result is released", async || send_read(index).await.status() == 200).await;
+    }
 }
 
 /// Each database has its own value size, and many threads of the job pool read them, so that an allocator with pages per
@@ -174,8 +177,8 @@ async fn bulk_load_and_cold_reads_stay_inside_memory_mib() {
     run_bulk_load_and_cold_reads(false).await;
 }
 
+/// The suite runs it alone, because busy nodes may refuse calls for longer than `overload_timeout`.
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "it needs an idle machine, because busy nodes may refuse calls for longer than overload_timeout"]
 async fn bulk_load_and_cold_reads_of_default_clients_are_not_refused() {
     run_bulk_load_and_cold_reads(true).await;
 }

@@ -28,14 +28,20 @@ impl Upgrade {
         if version == OLD_VERSION {
             return self.deployment.start_node(index);
         }
+        match self.next_program.clone() {
+            Some(program) => self.start_node_with_options(index, &program, toml::Table::new()),
+            None => self.start_node_with_options(index, PROGRAM, toml::toml! { emulate_next_version = true }),
+        }
+    }
+
+    /// Starts `program` with `testing_options` as the table `[testing]` of its configuration.
+    fn start_node_with_options(&mut self, index: usize, program: &str, testing_options: toml::Table) {
         let directory = self.deployment.get_machine_directory(index);
         let mut config: toml::Table =
             fs::read_to_string(directory.join("node.toml")).unwrap().parse().unwrap();
-        if self.next_program.is_none() {
-            config.extend(toml::toml! { testing = { emulate_next_version = true } });
-        }
+        config.insert("testing".into(), testing_options.into());
         fs::write(directory.join("next.toml"), config.to_string()).unwrap();
-        let mut command = Command::new(self.next_program.as_deref().unwrap_or(PROGRAM));
+        let mut command = Command::new(program);
         command.args(["node", "--config"]).arg(directory.join("next.toml"));
         self.deployment.spawn_node(index, command);
     }
@@ -43,15 +49,11 @@ impl Upgrade {
     async fn replace_programs(&mut self, indexes: impl IntoIterator<Item = usize>, version: u16) {
         for index in indexes {
             self.assert_no_malformed_message(index).await;
-            self.restart_node(index, version).await;
+            self.deployment.stop_node(index).await;
+            self.start_node(index, version);
+            self.deployment.wait_until_healthy().await;
+            self.load.wait_for_commits().await;
         }
-    }
-
-    async fn restart_node(&mut self, index: usize, version: u16) {
-        self.deployment.stop_node(index).await;
-        self.start_node(index, version);
-        self.deployment.wait_until_healthy().await;
-        self.load.wait_for_commits().await;
     }
 
     async fn assert_no_malformed_message(&self, index: usize) {
@@ -162,13 +164,13 @@ async fn run_upgrade(next_program: Option<String>) {
 
     // On an empty disk the old program starts, and its peers refuse it.
     fs::remove_dir_all(upgrade.deployment.get_machine_directory(1).join("data")).unwrap();
-    upgrade.start_node(1, OLD_VERSION);
+    // Without a link, it cannot verify the token of a request for its metrics.
+    upgrade.start_node_with_options(1, PROGRAM, toml::toml! { allow_anonymous_metrics = true });
     upgrade
         .deployment
         .wait_for_problem("n1: the link to n0 is down: the peer has no protocol version in common")
         .await;
-    // Without a link, that node has received no message, and serves only its health gauges.
-    upgrade.restart_node(1, NEW_VERSION).await;
+    upgrade.replace_programs([1], NEW_VERSION).await;
     upgrade.assert_no_malformed_message(1).await;
     assert_success(&upgrade.run_finalize());
     upgrade.assert_versions(NEW_VERSION, [NEW_VERSION; 4]);

@@ -157,6 +157,15 @@ fn gateway_that_alone_is_cut_from_a_region_uses_a_neighbor() {
     commits.assert_latencies(scenario, &[(2..30, DIRECT_RTT_MS + COMMIT_MS)]);
 }
 
+fn assert_commits_leave_path(seed: u64, fault: LinkFault, reaction_s: u64) {
+    for directions in CUT_DIRECTIONS {
+        let mut scenario = start_regions(|setup| setup.seed = seed);
+        let commits = start_remote_commits(&mut scenario, 100);
+        disrupt_region(&mut scenario.simulation, REMOTE, directions, fault);
+        commits.assert_latencies(scenario, &[(reaction_s..30, DETOUR_RTT_MS + COMMIT_MS)]);
+    }
+}
+
 #[test]
 fn commits_leave_a_slow_or_lossy_path_and_stay_away() {
     for (fault, reaction_s) in [
@@ -164,13 +173,20 @@ fn commits_leave_a_slow_or_lossy_path_and_stay_away() {
         (LinkFault::Delay(SECOND), 3),
         (LinkFault::DropPercent(40), 3),
     ] {
-        for directions in CUT_DIRECTIONS {
-            let mut scenario = start_regions(|_| {});
-            let commits = start_remote_commits(&mut scenario, 100);
-            disrupt_region(&mut scenario.simulation, REMOTE, directions, fault);
-            commits.assert_latencies(scenario, &[(reaction_s..30, DETOUR_RTT_MS + COMMIT_MS)]);
-        }
+        assert_commits_leave_path(0, fault, reaction_s);
     }
+}
+
+#[test]
+fn commits_leave_a_lossy_path_within_6_seconds_with_other_seeds() {
+    (1..7).for_each(|seed| assert_commits_leave_path(seed, LinkFault::DropPercent(40), 6));
+}
+
+/// An open bug: see `journal/bugs/open/lossy-path-is-left-late.md`. About one seed in four shows it.
+#[test]
+#[should_panic(expected = "in second 3,")]
+fn commits_leave_a_lossy_path_within_3_seconds_with_every_seed() {
+    (1..50).for_each(|seed| assert_commits_leave_path(seed, LinkFault::DropPercent(40), 3));
 }
 
 #[test]
@@ -210,18 +226,36 @@ fn cut_node_links(simulation: &mut Simulation, nodes: &[NodeId], peers: &[NodeId
     simulation.disrupt_links(peers, nodes, LinkFault::Drop);
 }
 
-#[test]
-fn member_that_is_cut_from_the_other_members_commits_through_their_regions() {
+fn assert_cut_member_commits(seed: u64, reaction_s: u64, max_latency_ms: u64) {
     let founders = [A, NodeId::new(REMOTE, 0), NodeId::new(NEAR, 1)];
     for (gateway, leader) in [(A, A), (A, founders[2]), (founders[2], A), (founders[2], founders[2])] {
-        let mut scenario = start_regions(|setup| setup.founders = founders.into());
+        let mut scenario = start_regions(|setup| (setup.founders, setup.seed) = (founders.into(), seed));
         scenario.make_leader(leader);
         let commits = Commits::start(&mut scenario.simulation, &scenario.client, gateway, 20);
         let other_members = Vec::from_iter(founders.into_iter().filter(|&member| member != gateway));
         cut_node_links(&mut scenario.simulation, &[gateway], &other_members);
-        // The longest path has a round trip each to the relay, to the home region, to the leader, and to its follower.
-        commits.assert_latencies(scenario, &[(4..30, 3 * DIRECT_RTT_MS + 177 + COMMIT_MS)]);
+        commits.assert_latencies(scenario, &[(reaction_s..30, max_latency_ms)]);
     }
+}
+
+#[test]
+fn member_that_is_cut_from_the_other_members_commits_through_their_regions() {
+    // The longest path has a round trip each to the relay, to the home region, to the leader, and to its follower.
+    assert_cut_member_commits(0, 4, 3 * DIRECT_RTT_MS + 177 + COMMIT_MS);
+}
+
+/// An open bug: see `journal/bugs/open/cut-member-takes-long-detour.md`.
+#[test]
+#[should_panic(expected = "expected at most 580")]
+fn member_that_is_cut_from_the_other_members_takes_a_short_detour() {
+    (0..16).for_each(|seed| assert_cut_member_commits(seed, 6, 70 + 2 * DIRECT_RTT_MS + 2 * COMMIT_MS));
+}
+
+/// The same open bug. About one seed in five shows it.
+#[test]
+#[should_panic(expected = "left: (0, ")]
+fn member_that_is_cut_from_the_other_members_refuses_no_commit() {
+    (0..64).for_each(|seed| assert_cut_member_commits(seed, 0, u64::MAX));
 }
 
 /// Commits through `gateway` while the home member `A` is cut from the other members, and its neighbor `B` from
