@@ -248,7 +248,7 @@ This model-run review read the changes below, and ran the restored forms. The re
 
 | Still weaker | Reason |
 |---|---|
-| The other 7,200 seeds of each of those two | They would take about an hour of CPU time |
+| The other 7,200 seeds of each of those two | They would take over an hour of CPU time. All 8,000 of `SlowRegion` passed once with the code of `35baf037`, in 43 CPU minutes |
 | The two tests of paths above still have seed 0 | An unrelated change can fail them, with about one chance in four and in five. Their limits are unchanged |
 | `quota_check_accepts_a_write_whose_key_is_deleted_during_it`, `result_beyond_its_budget_shares_the_excess_with_the_local_gateway`, `unevaluated_bundles_count_toward_a_remote_log_for_a_limited_time` | Removed with the mechanisms that they called |
 | The refused bulk load that caused `5000e6af` | No test guards against its return |
