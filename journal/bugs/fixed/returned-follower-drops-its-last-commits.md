@@ -12,5 +12,6 @@
   - As a retired replica, it stores the term, and deletes its data only after the leader's `HistoryConfirmation`.
 - **Unchanged:** An override that accepts no loss, also if the flag was given in vain, and every uncommitted tail within one history. There is no new message or format.
 - **Costs:** After an accepted loss, an absent node that stopped with a write that the shard lacks stays unready until it is erased, even if that write was never acknowledged. Its disk is equal in both cases.
-- **Limits:** The confirmation needs cluster version 8, so the third symptom remains until `cluster finalize`. A returning node that runs `3fea47d4` has all three.
+  The confirmation needs cluster version 8, so until `cluster finalize` a replaced node stays unready even without such a write.
+- **Limits:** The returning node decides, so it must run this release.
 - **Tests:** The replica's `returned_followers.rs`.

@@ -9,7 +9,6 @@ use crate::repeated_overrides::*;
 /// Returns a shard with 5 commits, and the indexes of its leader and its two followers.
 fn start_shard(seed: u64) -> (Cluster, [usize; 3]) {
     let mut cluster = Cluster::start_with(seed, 3, 200, |_| {});
-    cluster.finalize_version();
     cluster.commit_many(5);
     cluster.is_checking_history = false;
     let leader = cluster.find_leader().unwrap();
@@ -32,6 +31,7 @@ fn assert_log_kept(cluster: &Cluster, index: usize, expected: EntryPosition) {
 /// erased leader. Asserts that the returned follower still has the log of that commit.
 fn lose_commit_with_a_sole_survivor(delay_us: u64) {
     let (mut cluster, [leader, follower, survivor]) = start_shard(1);
+    cluster.finalize_version();
     stop_nodes(&mut cluster, &[survivor]);
     cluster.commit_once();
     cluster.run_for(delay_us);
@@ -110,6 +110,7 @@ fn follower_that_returns_after_its_replacement_keeps_a_lost_commit() {
         start_nodes(&mut cluster, &[follower]);
         assert_log_kept(&cluster, follower, last);
         cluster.kill_node(follower);
+        cluster.finalize_version();
     }
 }
 
@@ -128,6 +129,7 @@ fn replaced_follower_without_a_lost_commit_deletes_its_data() {
     let (mut cluster, [leader, voter, follower], _) = resume_quorum_from_old_disks(1, false);
     cluster.set_members(1, &[leader, voter, 3]).unwrap();
     cluster.wait_until_ready(&[leader, voter, 3]);
+    cluster.finalize_version();
     cluster.start_node(follower);
     cluster.wait_until(|cluster| cluster.list_store_items(follower).is_empty());
 }

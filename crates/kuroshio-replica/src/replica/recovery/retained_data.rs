@@ -15,9 +15,7 @@ use crate::message::{Append, Body};
 
 impl Replica {
     pub(in crate::replica) fn retains_overridden_data(&self) -> bool {
-        // Below that version, no leader could confirm the log.
-        let awaits_confirmation = self.context.config.pipeline.cluster_version >= ProtocolVersion::V8
-            && self.predates_accepted_loss(self.context.raft.term)
+        let awaits_confirmation = self.predates_accepted_loss(self.context.raft.term)
             && self.lifecycle.confirmed_position != Some(self.context.get_last_position());
         (self.context.history.overridden.is_some() || awaits_confirmation)
             && self.context.history.committed.find_member(self.context.raft.id).is_none()

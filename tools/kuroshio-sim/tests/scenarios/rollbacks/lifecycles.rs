@@ -327,3 +327,14 @@ fn cut_off_node_serves_no_database_that_others_report_as_absent() {
         "one gateway serves a database that another reports as absent"
     );
 }
+
+#[test]
+fn unused_name_is_created_after_a_loss_of_the_catalog_beside_a_dead_node() {
+    let mut disaster = start_disaster(CATALOG_LOSS, RollbackScope::DataDisk, Some(TARGET));
+    lose_all_operations(&mut disaster, async |gateway| gateway.create_database(TARGET).await);
+    disaster.run_operator(RECONCILIATION_TIME);
+    let result = disaster.call_gateway(CATALOG[0], async |gateway| {
+        gateway.create_absent_database(build_definition(SOURCE)).await
+    });
+    assert_eq!(result, Ok(vec![true]));
+}
