@@ -16,7 +16,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use kuroshio_budget::Reservation;
-use kuroshio_proto::limits::{FEED_PAGE_BYTES, RESERVED_FEED_PAGE_BYTES};
+use kuroshio_proto::limits::{FEED_PAGE_BYTES, RESERVED_FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
 use kuroshio_proto::{ChangesRequest, FeedFilter, FeedPosition, RequestError, Unknown, UnknownReason};
 use parking_lot::Mutex;
 
@@ -200,7 +200,7 @@ impl FeedHub {
                     } else {
                         ((end - 1).into(), limit.min(stride) + 1)
                     };
-                    self.start_fetch(&mut backlog, feed, start, page_limit, limit, true)
+                    self.start_fetch(&mut backlog, feed, start, page_limit, limit, Some(stride))
                 }
             };
             match fetch.get_page() {
@@ -231,7 +231,7 @@ impl FeedHub {
                     backlog.iter_fetches(feed).filter(|fetch| fetch.start == after || !needs_same_start);
                 let usable = usable.filter(|fetch| fetch.may_continue(after) && fetch.satisfies_limit(limit));
                 let found = usable.min_by_key(|fetch| fetch.id).cloned();
-                found.unwrap_or_else(|| self.start_fetch(&mut backlog, feed, after, limit, limit, false))
+                found.unwrap_or_else(|| self.start_fetch(&mut backlog, feed, after, limit, limit, None))
             };
             // The node has stopped the task of the fetch.
             let Ok(result) = fetch.result.await else { return std::future::pending().await };
@@ -244,6 +244,7 @@ impl FeedHub {
         }
     }
 
+    /// A page that is read ahead has the `stride` of the latest known page, which is 0 if there is none.
     fn start_fetch(
         self: &Arc<Self>,
         backlog: &mut Backlog,
@@ -251,12 +252,15 @@ impl FeedHub {
         start: FeedPosition,
         limit: u32,
         reader_limit: u32,
-        is_read_ahead: bool,
+        stride: Option<u32>,
     ) -> Fetch {
+        let is_read_ahead = stride.is_some();
+        let is_probably_large =
+            limit as usize * FEED_PAGE_BYTES > stride.unwrap_or(0) as usize * SMALL_RESULT_BYTES;
         backlog.fetch_count += 1;
         let (hub, id, (sender, receiver)) = (self.clone(), backlog.fetch_count, oneshot::channel());
         let run_fetch = async move {
-            let result = hub.fetch_backlog_page(feed, start, limit, is_read_ahead).await;
+            let result = hub.fetch_backlog_page(feed, start, limit, is_read_ahead, is_probably_large).await;
             let is_retained = result.as_ref().is_ok_and(|page| !page.events.is_empty())
                 && (is_read_ahead || hub.is_page_budget_within(MAX_RETENTION_PERCENT));
             if sender.send(result).is_ok() && is_retained {
@@ -276,6 +280,7 @@ impl FeedHub {
         start: FeedPosition,
         limit: u32,
         is_read_ahead: bool,
+        is_probably_large: bool,
     ) -> PageResult {
         if !self.is_page_budget_within(MAX_FETCH_PERCENT) {
             let message = format!("feed pages use more than {MAX_FETCH_PERCENT}% of their memory budget");
@@ -283,7 +288,7 @@ impl FeedHub {
         }
         let prefers_follower = self.find_feed(feed).is_some_and(|reader| reader.is_busy());
         let request = ChangesRequest { limit, prefers_follower, ..ChangesRequest::default() };
-        let page = self.poll_shard(feed, request.with_position(start), true).await?;
+        let page = self.poll_shard(feed, request.with_position(start), is_probably_large).await?;
         let start = if page.events.is_empty() { page.position } else { start };
         let events: Vec<_> = page.events.into_iter().map(SharedEvent::new).collect();
         let size_bytes: usize = events.iter().map(|event| event.get_size_bytes()).sum();

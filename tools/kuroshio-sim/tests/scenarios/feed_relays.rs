@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use kuroshio_feed::{FeedId, FeedMetrics};
 use kuroshio_proto::*;
@@ -375,4 +376,27 @@ fn distant_poller_with_a_small_limit_does_not_truncate_the_pages_of_another() {
         assert_eq!(large_pages, [1..=100, 101..=200, 201..=300, 301..=400]);
         scenario.finish();
     }
+}
+
+#[test]
+fn small_pages_in_flight_do_not_exhaust_the_budget_for_read_ahead() {
+    const EVENT_COUNT: usize = 400;
+    let mut scenario = Scenario::start(|setup| {
+        setup.config =
+            SimulationConfig { feed_page_bytes: 58 << 20, ..SimulationConfig::new(&[5, 3], RTT_MS as f64) };
+    });
+    scenario.commit_increments(EVENT_COUNT);
+    let Scenario { simulation, client, .. } = &mut scenario;
+    let hub = simulation.get_feed_hub(NodeId::new(REMOTE_REGION, 0)).unwrap();
+    let feed = FeedId { route: client.get_route(), revision: 1 };
+    let poller_hub = hub.clone();
+    simulation.block_on(async move {
+        let (page, _) =
+            poller_hub.read_backlog(feed, 0.into(), &FeedFilter::default(), 2, usize::MAX).await.unwrap();
+        assert!(poller_hub.read_ahead(feed, page.position, 2));
+    });
+    simulation.run_for(Duration::from_millis(1));
+    // No page covers this position, so it needs a free page of the budget.
+    assert!(simulation.block_on(async move { hub.read_ahead(feed, 200.into(), 100) }));
+    scenario.finish();
 }
