@@ -9,6 +9,8 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A claim never delivers a key above 2,022 bytes](open/claim-passes-long-keys.md)
 - [A paused database that was idle during an outage can wait behind 200 later stalls](open/cold-database-waits-behind-later-stalls.md)
 - [`restore --keep-tokens` drops a database's own tokens if the backup has another creation time and no id](open/creation-time-without-id-drops-own-token.md)
+- [A member that is cut from the other members takes long detours, and can refuse commits](open/cut-member-takes-long-detour.md)
+- [A cut-off node serves a database whose first creation the catalog has lost](open/cut-off-node-serves-lost-creation.md)
 - [A region that is cut off stops answering eventual reads from its own replica](open/cut-off-region-loses-eventual-reads.md)
 - [A delayed `PUT` creates a deleted database again](open/delayed-creation-undoes-deletion.md)
 - [A deletion that is delayed after its wait for backups discards later commits](open/delayed-deletion-outlasts-closure.md)
@@ -20,8 +22,10 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Copies and backups that earlier releases made of their own restores have wrong request records](open/earlier-releases-leave-wrong-records.md)
 - [With a wrong clock, a delayed commit under a UUIDv7 applies in the next database of its name](open/fast-uuid-reaches-successor.md)
 - [Former voters on machine images serve their old state](open/former-voters-on-images-serve.md)
+- [A node ends if a full disk fails an fsync](open/full-disk-fails-fsync.md)
 - [A full disk can refuse pops, deletions and strong reads of expired keys](open/full-disk-refuses-removals.md)
 - [Callers with a bounded concurrency are refused if they start gradually](open/gradual-start-refused.md)
+- [Behind a retrying proxy that the client cannot detect, a refused commit can still apply](open/hidden-proxy-applies-refused-commit.md)
 - [At the highest permitted round-trip time, no database can be created](open/highest-rtt-stops-catalog.md)
 - [The watchdog does not notice a hung compaction or background task](open/hung-compaction-is-not-noticed.md)
 - [Voters on machine images resume while the region of their watermark is silent](open/images-resume-beside-silent-watermark.md)
@@ -34,13 +38,14 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A late write can take back the last times of a killed, idle follower](open/late-write-voids-idle-follower-time.md)
 - [The gateway on the leader's node gets about twice the commits of another](open/leader-gateway-gets-more-commits.md)
 - [Before the finalization, voters without a leader yield to an override](open/leaderless-voters-yield-before-finalization.md)
+- [Requests can stay on a path with 40% loss for over 3 s](open/lossy-path-is-left-late.md)
 - [A lost versionstamp passes a check once in 65,535 times](open/lost-versionstamp-passes-check.md)
 - [Many overloaded region-survivable databases get others of their shard refused](open/many-databases-delay-remote-log.md)
 - [A move is aborted near a disk's reserve, and never finishes beside faster writes](open/move-is-aborted.md)
 - [A burst of batched or HTTP/2 calls beyond a gateway's memory share is refused to clients without an SDK](open/multiplexed-burst-is-refused.md)
 - [A burst at the start of an outage gets the same token's large requests refused](open/outage-burst-refuses-large-requests.md)
-- [With one paused node, a deletion discards commits that running followers lack](open/paused-node-voids-backup-wait.md)
 - [After pauses of its leader, a shard that spans regions needs over a second for a failover](open/pauses-delay-failover.md)
+- [Until `cluster finalize`, a purge and an erasure leave the claimed entries of their range](open/purge-leaves-claimed-entries-until-finalize.md)
 - [Concurrent `delete_range` bundles over long keys sometimes exceed `memory_mib`](open/range-deletes-still-exceed-memory.md)
 - [A member whose row an earlier release removed still counts in the ranks below it](open/removed-member-counts-in-ranks.md)
 - [A shard waits for an operator if one of its two voters restarts while the other returns with an empty disk](open/restart-beside-empty-disk-stops-shard.md)
@@ -50,7 +55,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A restore starts below a source whose skip it cannot see](open/restore-starts-below-unseen-skip.md)
 - [An id can repeat after the catalog has lost commits](open/resumed-catalog-repeats-ids.md)
 - [Before the finalization, the retirement of a move's source loses the database](open/retired-source-loses-target-before-finalization.md)
-- [A follower that returns after an accepted loss deletes its last commits](open/returned-follower-drops-its-last-commits.md)
 - [`restore --keep-tokens` in a new cluster revives a token that was revoked after the backup's end](open/revocation-after-backup-is-lost.md)
 - [A saturated gateway can take over a second to refuse a commit](open/saturated-gateway-refuses-late.md)
 - [A bundle of 1,000 scores needs up to 270 MB of free space](open/scores-reserve-worst-case.md)
@@ -463,6 +467,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [An overlapping `backup --all` made times unrestorable that the backup had](fixed/paused-backup-voids-restore-points.md)
 - [A learner whose snapshot is paused blocks every placement change of its shard, also a drain](fixed/paused-learner-blocks-placement.md)
 - [A retry that waited at a paused node executed in a later database](fixed/paused-node-passes-string-id-fence.md)
+- [With one paused node, a deletion discarded commits that running followers lacked](fixed/paused-node-voids-backup-wait.md)
 - [A snapshot that was paused at the disk reserve never ended, so deleting the database freed nothing](fixed/paused-snapshot-pins-deleted-data.md)
 - [Past bursts on connections with an event stream fill their token's share](fixed/permanent-streams-keep-tables.md)
 - [A read token with several databases filled a node's router](fixed/polls-exhaust-router.md)
@@ -549,6 +554,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [After one death, a restarted voter of five stayed a learner, and its node was not ready](fixed/restarted-node-stays-learner.md)
 - [A replaced machine that started again confirmed a revocation for its paused successor](fixed/restarted-replaced-machine-confirms-revocation.md)
 - [`restore --all` succeeded from a backup without a pass](fixed/restore-all-accepts-unstarted-backup.md)
+- [`restore --all` counted a database that its shard had lost as existing](fixed/restore-all-skips-lost-database.md)
 - [A restore damaged a ranked set that had a score from sequence number 10^18](fixed/restore-damages-rank-order.md)
 - [The end of a restore undid an acknowledged `db update`](fixed/restore-discards-settings-update.md)
 - [After one commit under fast clocks, backups could not be restored, and a restore under that name refused every UUIDv7](fixed/restore-fails-after-corrected-clocks.md)
@@ -593,6 +599,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [On Deno with TLS, every retry used the same silent connection](fixed/retries-reuse-silent-connection.md)
 - [Retries for one unavailable database kept other calls from leaving a dead gateway](fixed/retry-budget-starves-other-databases.md)
 - [A retry with a large outcome was refused as `overloaded`](fixed/retry-refused-as-overloaded.md)
+- [A follower that returned after an accepted loss deleted its last commits](fixed/returned-follower-drops-its-last-commits.md)
 - [A lost region that returned after `add-region` corrupted the round-trip times](fixed/returned-region-corrupts-rtt-matrix.md)
 - [A node that was down while its peers were replaced never rejoins, even with a current spec.json](fixed/returning-node-ignores-current-spec.md)
 - [A revocation aborted a move that a valid token had also requested](fixed/revocation-aborts-move-of-valid-token.md)
@@ -644,6 +651,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Subscribers that stop reading stall another tenant's feed and end its read replica](fixed/slow-subscribers-stall-other-feeds.md)
 - [A false step of under 1 s made a lock expire early](fixed/small-clock-step-shortens-ttl.md)
 - [Moves of small databases filled their target](fixed/small-moves-fill-target.md)
+- [A poller with a small `limit` took the read-ahead of all other databases on its node](fixed/small-poll-takes-read-ahead-of-other-databases.md)
 - [A poller with a small limit throttled other pollers of the same backlog](fixed/small-poll-throttles-other-readers.md)
 - [A rolling restart adopted a false step of under 1 s](fixed/small-step-and-restarts-shorten-ttl.md)
 - [A snapshot or a truncation hid a loss of commits from `status`](fixed/snapshot-drops-term-gaps.md)
