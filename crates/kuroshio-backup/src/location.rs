@@ -187,6 +187,17 @@ impl Location {
         result.inspect(|_| self.set_known_name(name))
     }
 
+    /// Writes the object `name` if [`Self::find_object`] has no other way to tell an absence from an outage.
+    pub(crate) async fn ensure_known_object(&self, name: &str) -> Result<()> {
+        if let Store::Bucket(bucket) = &self.store
+            && !bucket.has_error_codes.load(Ordering::Relaxed)
+            && bucket.known_name.lock().unwrap().is_none()
+        {
+            self.write_bytes(name, name.into(), PutMode::Overwrite).await?;
+        }
+        Ok(())
+    }
+
     fn set_known_name(&self, name: &str) {
         if let Store::Bucket(bucket) = &self.store {
             *bucket.known_name.lock().unwrap() = Some(name.into());

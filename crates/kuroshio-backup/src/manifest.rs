@@ -33,12 +33,13 @@ use crate::{Chain, Location, ObjectSeries, RestorePoint};
 
 pub(crate) const MANIFEST_NAME: &str = "manifest.json";
 pub(crate) const ORIGIN_NAME: &str = "origin.json";
+const PROBE_NAME: &str = "probe";
 /// The version of the manifest and of all objects.
 const FORMAT_VERSION: u32 = 4;
 /// The version of a backup without records of deletions. A cluster of version 7 lists none, so its release reads its backups.
 const BASE_FORMAT_VERSION: u32 = 3;
 
-/// The error of a process that has begun a backup in an empty location, and was not the first to store its manifest.
+/// The error of a process that has found no backup in a location, and was not the first to store its manifest.
 #[derive(Debug, thiserror::Error)]
 #[error("another process has created a backup in {0} meanwhile")]
 pub(crate) struct ConcurrentCreation(String);
@@ -445,6 +446,15 @@ impl Manifest {
             let backup = &serde_json::value::to_raw_value(self)?;
             serde_json::to_vec(&Envelope { format_version, checksum: compute_checksum(backup), backup })?
         };
+        // An outage may have hidden a backup of format version 1, which has no `origin.json` to refuse the next write.
+        if !self.is_stored() {
+            location.ensure_known_object(&format!("{}/{PROBE_NAME}", self.backup_id)).await?;
+            let stored = read_manifest(location, MANIFEST_NAME).await?;
+            ensure!(
+                stored.is_none_or(|stored| stored.has_origin()),
+                ConcurrentCreation(location.to_string())
+            );
+        }
         if !self.has_origin() {
             location.write_bytes(ORIGIN_NAME, content.clone(), PutMode::Create).await?;
         }

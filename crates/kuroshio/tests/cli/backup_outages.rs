@@ -14,7 +14,9 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
 
 use crate::backup_all::{can_read, issue_token};
-use crate::backup_locations::{is_trimmed, push_value, restore_copy, start_follower, stop_follower};
+use crate::backup_locations::{
+    convert_to_format_version_1, is_trimmed, push_value, restore_copy, start_follower, stop_follower,
+};
 use crate::common::{TestCluster, assert_failure, reserve_base_port, send_signal, wait_until};
 use crate::model::*;
 use crate::program::*;
@@ -269,6 +271,40 @@ async fn outage_with_empty_404_replies_does_not_end_a_backup_whose_manifest_lags
         let restore =
             store.spawn_command(&cluster, &format!("restore copy-{duration_s} --from {LOCATION} --json"));
         assert_eq!(parse_lines(&wait_for_output(restore).await, 0)[0]["source_sequence"], 2);
+    }
+}
+
+#[tokio::test]
+async fn empty_404_for_the_manifest_does_not_replace_a_backup_of_format_version_1() {
+    let cluster = start_cluster().await;
+    let (database, directory) =
+        (cluster.create_database("game", REGION).await, build_path(&cluster, "backup"));
+    run_json_command(&cluster, &format!("backup game --to {directory}")).await;
+    convert_to_format_version_1(&directory);
+    let manifest = Bytes::from(std::fs::read(format!("{directory}/manifest.json")).unwrap());
+    // Only the scan of a row writes an object before the first manifest.
+    for (index, (selection, has_row)) in
+        [("--all", false), ("game", false), ("game", true)].into_iter().enumerate()
+    {
+        if has_row {
+            push_value(&database).await;
+        }
+        let store = MockStore::start_server().await;
+        {
+            let mut bucket = store.bucket.lock().unwrap();
+            bucket.objects.insert("/backups/game/manifest.json".into(), manifest.clone());
+            bucket.empty_outage_trigger = Some(("manifest.json", Duration::ZERO));
+        }
+        let run_s3_command =
+            async |command: String| wait_for_output(store.spawn_command(&cluster, &command)).await;
+        let output = run_s3_command(format!("backup {selection} --to {LOCATION}")).await;
+        match selection {
+            "--all" => assert_failure(&output, "use a new location"),
+            _ => _ = expect_exit_code(&output, 0),
+        }
+        let output =
+            run_s3_command(format!("restore copy-{index} --from {LOCATION} --sequence 0 --json")).await;
+        assert_eq!(parse_lines(&output, 0)[0]["source_sequence"], 0);
     }
 }
 
