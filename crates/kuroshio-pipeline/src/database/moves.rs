@@ -417,6 +417,15 @@ impl Database {
             }
             return Ok(None);
         }
+        // The target would not know the closure, and so would take commits that the deletion discards.
+        if waiting.step == MoveStep::Seal
+            && context.backup_leases.is_closed(self.id, context.now.monotonic_us)
+        {
+            let message =
+                "the move cannot end, because the deletion of the database waits for a backup".to_owned();
+            self.answer_query(waiting.query, encode_unknown(UnknownReason::Unavailable, message), context);
+            return Ok(None);
+        }
         self.start_step(&mut waiting, context)?;
         Ok(Some(waiting))
     }

@@ -9,6 +9,7 @@ use super::{Cut, CutStep, FinalEffect, GatedOutput, Input, SequencedBatch, Seque
 use crate::context::derive_epoch_id;
 use crate::evaluator::Work;
 use crate::format::descriptor::{DatabaseState, Header};
+use crate::format::entry::BatchKind;
 use crate::gate::Query;
 use crate::quorum_time::BatchTime;
 
@@ -65,6 +66,13 @@ impl Sequencer {
         step: &MoveStep,
         cut: &mut Cut<'_>,
     ) -> CutStep {
+        // The seal was queued before the closure. The end of this batch lets `advance_step` answer it.
+        if *step == MoveStep::Seal
+            && cut.context.backup_leases.is_closed(cut.database, cut.context.now.monotonic_us)
+        {
+            cut.batch.final_effect = FinalEffect::Move(BatchKind::Ordinary);
+            return CutStep::End;
+        }
         let was_active = self.header.is_active();
         cut.batch.final_effect = FinalEffect::Move(self.header.apply_export_step(generation, step));
         if was_active && self.header.is_sealed() && *step == MoveStep::Seal {

@@ -109,3 +109,73 @@ fn deletion_waits_for_a_backup_after_a_change_of_the_leader() {
     assert_eq!(host.follow_head(1, 40, 30), (1, false));
     assert!(host.close_revision(1));
 }
+
+/// Returns a host that exports the database, whose head a backup has stored.
+fn start_exporting_host(config: PipelineConfig) -> Host {
+    let mut host = start_host(config, DatabaseSettings::default());
+    assert_eq!(host.try_commit(build_add()), None);
+    host.execute_operation(build_move_step(MoveStep::BeginExport { target: ShardId(99) })).unwrap();
+    host.advance_time(5000);
+    for number in [10, 20, 30] {
+        host.follow_head(1, number, number - 10);
+    }
+    host
+}
+
+fn build_move_step(step: MoveStep) -> Operation {
+    Operation::Move { generation: 1, step }
+}
+
+fn is_sealed(reply: &Result<Response, RequestError>) -> bool {
+    matches!(reply, Ok(Response::Move(status)) if matches!(status.residence, Residence::Sealed { .. }))
+}
+
+#[test]
+fn closed_database_is_sealed_only_after_its_deletion_or_the_end_of_the_closure() {
+    for is_deleted in [false, true] {
+        let mut host = start_exporting_host(PipelineConfig::default());
+        assert!(host.close_revision(1));
+        let reply = host.execute_operation(build_move_step(MoveStep::Seal));
+        assert_eq!(get_unknown_reason(&reply), Some(UnknownReason::Unavailable));
+        assert_eq!(host.follow_head(1, 40, 30), (1, false));
+        if is_deleted {
+            host.execute_operation(Operation::Delete { revision: 2 }).unwrap();
+        } else {
+            host.advance_time(5000);
+        }
+        assert!(is_sealed(&host.execute_operation(build_move_step(MoveStep::Seal))));
+    }
+}
+
+#[test]
+fn seal_that_is_queued_before_a_closure_is_refused() {
+    let mut host = start_exporting_host(PipelineConfig { speculation: false, ..PipelineConfig::default() });
+    // The uncommitted batch of this revision keeps the seal in the sequencer's queue.
+    host.send_request(DATABASE, Operation::Configure { revision: 2, settings: DatabaseSettings::default() });
+    host.run_evaluation();
+    let seal_token = host.send_request(DATABASE, build_move_step(MoveStep::Seal));
+    let closure = Operation::Close { database: DATABASE, name: NAME.into(), revision: 2 };
+    let closure_token = host.send_request(DatabaseId::TOKEN_FENCES, closure);
+    host.run_evaluation();
+    while host.confirm_barrier().is_some() {
+        host.run_evaluation();
+    }
+    assert_eq!(host.replies[&closure_token], Ok(Response::Closure { is_stored: true }));
+    host.run_until_idle();
+    assert!(!is_sealed(&host.execute_operation(build_move_step(MoveStep::Describe))));
+    assert_eq!(get_unknown_reason(&host.replies[&seal_token]), Some(UnknownReason::Unavailable));
+}
+
+/// An open bug: see `journal/bugs/open/leader-change-ends-deletion-closure.md`.
+#[test]
+#[should_panic(expected = "the new leader has accepted a commit")]
+fn confirmed_closure_outlasts_a_change_of_the_leader() {
+    let mut host = start_default_host();
+    for number in [10, 20, 30] {
+        host.follow_head(1, number, number - 10);
+    }
+    assert!(host.close_revision(1));
+    host.change_epoch(0);
+    host.run_until_idle();
+    assert!(host.try_commit(build_add()).is_some(), "the new leader has accepted a commit");
+}

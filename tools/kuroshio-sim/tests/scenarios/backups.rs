@@ -1,8 +1,10 @@
 //! The listings of a backup at high round-trip times, and the deletions that wait for it after a leader change or a move.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::rc::Rc;
 
+use futures::future::{Either, select};
 use kuroshio_catalog::{Grant, Survive};
 use kuroshio_proto::*;
 use kuroshio_sim::{LinkFault, RarePath, Simulation, SimulationConfig, build_fast_placement};
@@ -91,6 +93,42 @@ fn deletion_waits_for_a_backup_at_the_end_of_a_move() {
             });
         });
     }
+}
+
+/// The backup never confirms the head, so the wait ends only by its timeout.
+#[test]
+fn timeout_of_the_wait_for_backups_restarts_at_the_target_of_a_move() {
+    let mut simulation = start_placed_cluster(&[3, 3], 600_000);
+    simulation.create_database(NAME, REMOTE, Survive::Zone);
+    simulation.run_for(30 * SECOND);
+    let (handle, catalog) = (simulation.get_handle(), simulation.get_catalog(A).unwrap());
+    let source = catalog.get_cached_database(NAME).unwrap().route.shard;
+    let region = format!("region-{}", HOME.0);
+    simulation.spawn_task(Some(A), async move {
+        catalog.move_database(NAME, &region, None).await.unwrap();
+        let pass = BackupPass { backup_id: 1, number: 1, stored_number: 0, partition: None };
+        while let Some(record) = catalog.get_cached_database(NAME) {
+            catalog.fetch_heads(&[record], Some(pass)).await;
+            handle.sleep_for(SECOND).await;
+        }
+    });
+    simulation.wait_until("the source is sealed", |simulation| {
+        simulation.list_move_steps().contains(&RarePath::SourceSealed)
+    });
+    let (handle, catalog) = (simulation.get_handle(), simulation.get_catalog(A).unwrap());
+    let deletion = wait_for_backups(&simulation, A);
+    let time_out_at_target = async move {
+        while catalog.get_cached_database(NAME).unwrap().route.shard == source {
+            handle.sleep_for(MILLISECOND).await;
+        }
+        handle.sleep_for(7 * SECOND).await;
+    };
+    simulation.block_on(async move {
+        match select(pin!(time_out_at_target), pin!(deletion)).await {
+            Either::Left(((), deletion)) => deletion.await.unwrap(),
+            Either::Right((result, _)) => panic!("the wait returned {result:?} within 7 s at the target"),
+        }
+    });
 }
 
 /// Returns a cluster with a followed database, and the nodes of its home region, which has no voter of the catalog.
