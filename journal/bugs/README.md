@@ -36,9 +36,11 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A large SDK call can take 20 s to leave a slow gateway](open/large-call-stays-on-slow-gateway.md)
 - [Large results beside a bulk load take a small node beyond `memory_mib`](open/large-results-exceed-memory.md)
 - [A late write can take back the last times of a killed, idle follower](open/late-write-voids-idle-follower-time.md)
+- [A change of the leader after a deletion's wait for backups reopens the database](open/leader-change-ends-deletion-closure.md)
 - [The gateway on the leader's node gets about twice the commits of another](open/leader-gateway-gets-more-commits.md)
 - [Before the finalization, voters without a leader yield to an override](open/leaderless-voters-yield-before-finalization.md)
 - [Requests can stay on a path with 40% loss for over 3 s](open/lossy-path-is-left-late.md)
+- [With a lost catalog, `backup --all` fails and `db list` only retries](open/lost-catalog-fails-backup-all.md)
 - [A lost versionstamp passes a check once in 65,535 times](open/lost-versionstamp-passes-check.md)
 - [Many overloaded region-survivable databases get others of their shard refused](open/many-databases-delay-remote-log.md)
 - [A move is aborted near a disk's reserve, and never finishes beside faster writes](open/move-is-aborted.md)
@@ -193,6 +195,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [In workerd, 6,000 independent `transact` calls of one request never ended](fixed/edge-transact-heartbeats-exceed-timer-limit.md)
 - [In an edge runtime, a client retains every cancelled request that waited in `watchChanges`](fixed/edge-watch-retains-cancelled-requests.md)
 - [An outage with empty 404 replies could end a restore early](fixed/empty-404-ends-restore-early.md)
+- [One empty 404 made `backup` replace a backup of format version 1](fixed/empty-404-replaces-earlier-backup.md)
 - [A released backup of an empty database could be neither restored nor extended](fixed/empty-backup-cannot-be-opened.md)
 - [A `delete_range` of an empty range made a low disk refuse all deletes and pops](fixed/empty-range-deletion-exhausts-disk.md)
 - [A database that was scanned before its first commit was restored 2^48 too high](fixed/empty-scan-inflates-restored-sequence.md)
@@ -412,6 +415,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [At cluster version 7, a region's outvoted step makes a lock of 1 s last a day](fixed/mixed-cluster-lengthens-lock.md)
 - [A requested move chose a shard at its disk reserve](fixed/move-chooses-full-shard.md)
 - [The chunks of moves were outside `memory_mib`](fixed/move-chunks-outside-memory-limit.md)
+- [A move that ended during a deletion let it discard commits that a healthy follower lacked](fixed/move-escapes-deletion-closure.md)
 - [A move made a restore or an import fail at its end](fixed/move-fails-restore-and-import.md)
 - [The automatic move of a busy database took its nodes to the disk reserve](fixed/move-fills-disk-to-reserve.md)
 - [A move filled the disks of its target](fixed/move-log-fills-target-disks.md)
