@@ -3,9 +3,11 @@
 //! | The router is | Candidates |
 //! |---|---|
 //! | In the shard's home region, or has a replica | The preferred readers; the leader; other readers; members that reach a failed leader; a detour to the members |
-//! | Elsewhere | A leader that has left its home; the ingresses; detours; the members of a region-survivable shard |
+//! | Elsewhere | A leader that has left its home; the ingresses; detours; the members of a region-survivable shard, or the ingresses of their regions |
 //!
 //! A *reader* is a replica that may answer in place of the leader. Requests to system databases may also use a neighbor.
+
+use std::collections::BTreeSet;
 
 use kuroshio_proto::{NodeId, RegionId, ShardRequest};
 
@@ -155,7 +157,7 @@ impl PathTable {
             candidates[0].latency_us = ingresses.filter_map(|relay| relay.latency_us).min();
         }
         let ingresses = self.get_relays(home);
-        let members = self.list_member_relays(shard, home, &candidates[..ingresses.len()]);
+        let members = self.list_member_relays(now_us, shard, request, &candidates[..ingresses.len()]);
         candidates.extend(members);
         // A link to the leader from every gateway would be cold, and their number would grow with the cluster.
         if let Some(leader) = shard.leader
@@ -169,8 +171,15 @@ impl PathTable {
         candidates
     }
 
-    /// Returns the members that relay if the `ingresses` of the region `home` do not reach the leader.
-    fn list_member_relays(&self, shard: &ShardState, home: RegionId, ingresses: &[Candidate]) -> Candidates {
+    /// Returns the members, or ingresses of their regions, that relay if the home region's `ingresses` do not reach the leader.
+    fn list_member_relays(
+        &self,
+        now_us: u64,
+        shard: &ShardState,
+        request: &PathRequest,
+        ingresses: &[Candidate],
+    ) -> Candidates {
+        let home = request.request.route.shard.get_region();
         let is_unusable =
             |ingress: &Candidate| ingress.has_failed || shard.paths.get_stall_us(ingress.hop).is_some();
         if ingresses.len() > 1 && !ingresses.iter().all(is_unusable) {
@@ -189,6 +198,18 @@ impl PathTable {
         let members = shard.members.iter().copied().filter(is_relay);
         let mut relays: Candidates = members.map(|node| self.build_candidate(Hop::Relay(node))).collect();
         relays.sort_by_key(|member| member.hop.get_node().get_region() == home);
+        // An ingress of a member's region needs no further connection, and relays to that member once its own ingresses stall.
+        if relays.is_empty() && request.scope == RelayScope::All {
+            let mut regions = BTreeSet::from_iter(shard.members.iter().map(|member| member.get_region()));
+            regions.retain(|&region| region != home && region != self.node.get_region());
+            let find_ingress = |region| find_best_candidate(&self.list_relays(now_us, region));
+            relays.extend(
+                regions
+                    .into_iter()
+                    .filter_map(find_ingress)
+                    .map(|ingress| Candidate { latency_us: None, ..ingress }),
+            );
+        }
         relays
     }
 

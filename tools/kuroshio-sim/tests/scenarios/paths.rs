@@ -279,11 +279,36 @@ fn gateway_whose_ingresses_reach_no_leader_commits_through_a_member() {
     assert_commits_bypass_ingresses(NodeId::new(REMOTE, 1), &REMOTE_MEMBERS);
 }
 
-/// An open bug: see `journal/bugs/open/stalled-ingress-hides-remote-members.md`.
 #[test]
-#[should_panic(expected = "left == right")]
 fn gateway_in_a_region_without_a_member_bypasses_a_stalled_ingress_without_a_replica() {
     assert_commits_bypass_ingresses(NodeId::new(RegionId(3), 1), &REMOTE_MEMBERS);
+}
+
+/// Starts commits through a gateway of region 3, which has no member. None of its ingresses has a replica.
+fn start_commits_without_a_member_as_ingress() -> (Scenario, Commits) {
+    let mut scenario = Scenario::start(|setup| {
+        setup.config = SimulationConfig::new(&[4; 4], 60.0);
+        setup.founders = [&[A], &REMOTE_MEMBERS[..]].concat();
+    });
+    let commits = Commits::start(&mut scenario.simulation, &scenario.client, NodeId::new(RegionId(3), 1), 20);
+    (scenario, commits)
+}
+
+#[test]
+fn gateway_without_a_member_as_ingress_commits_through_the_region_of_a_member() {
+    let (mut scenario, commits) = start_commits_without_a_member_as_ingress();
+    let home_nodes = scenario.simulation.list_region_nodes(HOME);
+    cut_node_links(&mut scenario.simulation, &home_nodes, &REMOTE_MEMBERS);
+    commits.assert_latencies(scenario, &[(7..30, 3 * 60 + 2 * COMMIT_MS)]);
+}
+
+#[test]
+fn gateway_without_a_member_as_ingress_commits_after_an_outage_of_the_shard() {
+    let (mut scenario, commits) = start_commits_without_a_member_as_ingress();
+    cut_node_links(&mut scenario.simulation, &[A], &REMOTE_MEMBERS);
+    cut_node_links(&mut scenario.simulation, &REMOTE_MEMBERS[..1], &REMOTE_MEMBERS[1..]);
+    scenario.simulation.schedule_action(4 * SECOND, Simulation::heal_network);
+    commits.assert_latencies(scenario, &[(7..30, 3 * 60 + 2 * COMMIT_MS)]);
 }
 
 #[test]
