@@ -482,6 +482,7 @@ mod tests {
             (RetireRegion("region-0".into()), "shard 0.0 still has a replica"),
             (AddNode(taken_address), "occurs twice"),
             (AddRegion(RegionSpec { name: "new".into(), rtt_ms: vec![-1.0] }), "contains -1"),
+            (AddRegion(RegionSpec { name: "new".into(), rtt_ms: vec![1001.0] }), "expected 0..=1000"),
             (
                 AddRegion(RegionSpec { name: "region-0".into(), rtt_ms: vec![5.0] }),
                 "exists with other values",

@@ -11,7 +11,10 @@ use crate::{TokenHash, Topology};
 
 /// The number of regions. It keeps the placement counters of a bulk creation within one bundle.
 pub const MAX_REGION_COUNT: usize = 256;
-/// Election timeouts grow with the round-trip time.
+/// The highest round-trip time of a new region. The timeouts of the catalog's requests and probes are fixed, and creations,
+/// moves and revocations exceed them from about twice this value.
+pub const MAX_NEW_RTT_MS: f64 = 1000.0;
+/// The value to which readers clamp a stored round-trip time. Election timeouts grow with it.
 pub(crate) const MAX_RTT_MS: f64 = 5000.0;
 /// The length of a name or address. It keeps every topology record small.
 const MAX_TEXT_BYTES: usize = 512;
@@ -190,12 +193,12 @@ pub(crate) fn validate_regions(regions: &[RegionSpec]) -> Result<(), SpecError> 
     Ok(())
 }
 
-/// Accepts the round-trip times of a new region. An existing one may have higher ones, which readers clamp.
+/// Accepts the round-trip times of a new region. An existing one may have higher ones.
 pub(crate) fn validate_new_rtts(RegionSpec { name, rtt_ms }: &RegionSpec) -> Result<(), SpecError> {
     for value in rtt_ms {
         require!(
-            *value <= MAX_RTT_MS,
-            "rtt_ms of region {name:?} contains {value}, expected 0..={MAX_RTT_MS}"
+            *value <= MAX_NEW_RTT_MS,
+            "rtt_ms of region {name:?} contains {value}, expected 0..={MAX_NEW_RTT_MS}"
         );
     }
     Ok(())

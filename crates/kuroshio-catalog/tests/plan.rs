@@ -213,6 +213,13 @@ fn validation_names_the_invalid_field() {
         assert!(error.0.contains(expected), "{error}");
     }
 
+    // A cluster that an earlier release founded with a higher value still starts.
+    let mut spec = plan_test_cluster(2, 2, 2);
+    spec.regions[0].rtt_ms[1] = 1001.0;
+    spec.validate_spec().unwrap();
+    let error = ClusterSpec::plan_cluster(spec.regions, spec.nodes, 1, "secret").unwrap_err();
+    assert!(error.0.contains("contains 1001, expected 0..=1000"), "{error}");
+
     let ClusterSpec { regions, nodes, .. } = plan_test_cluster(2, 2, 2);
     for (shards_per_node, admin_token, expected) in [
         (0, "secret", "shards_per_node is 0"),

@@ -269,7 +269,7 @@ async fn dev_leaves_a_deployed_cluster_unchanged_and_a_command_restores_its_clus
 #[tokio::test]
 async fn extreme_round_trip_time_is_refused() {
     let output = start_single_node().await.run_in_directory("cluster", "add-region west --rtt-ms=150000");
-    assert_failure(&output, "contains 150000, expected 0..=5000");
+    assert_failure(&output, "contains 150000, expected 0..=1000");
 }
 
 #[tokio::test]

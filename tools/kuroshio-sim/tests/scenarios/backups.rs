@@ -5,7 +5,9 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use futures::future::{Either, select};
-use kuroshio_catalog::{Grant, Survive};
+use kuroshio_catalog::{
+    Access, DatabaseDefinition, DatabaseScope, Grant, MAX_NEW_RTT_MS, Survive, TokenDefinition,
+};
 use kuroshio_proto::*;
 use kuroshio_sim::{LinkFault, RarePath, Simulation, SimulationConfig, build_fast_placement};
 
@@ -15,9 +17,11 @@ use crate::scenario::*;
 const NAME: &str = "game";
 const REMOTE: RegionId = RegionId(1);
 
-fn check_listing(rtt_ms: f64) {
-    let mut config = SimulationConfig::new(&[3, 3, 3], rtt_ms);
+fn check_listing(rtt_ms: f64) -> Simulation {
+    let mut config = SimulationConfig::new(&[3, 3, 3], MAX_NEW_RTT_MS);
     config.add_placement(build_fast_placement());
+    // A cluster of an earlier release may exceed `MAX_NEW_RTT_MS`.
+    config.spec.regions = SimulationConfig::new(&[3, 3, 3], rtt_ms).spec.regions;
     let mut simulation = Simulation::new(config, 0);
     simulation.create_database(NAME, REMOTE, Survive::Region);
     simulation.run_for(60 * SECOND);
@@ -28,17 +32,33 @@ fn check_listing(rtt_ms: f64) {
         [has_catalog, heads[0].is_some(), catalog.describe_database(NAME).await.unwrap().sequence.is_some()]
     });
     assert_eq!(answers, [true; 3], "rtt_ms is {rtt_ms}");
+    simulation
 }
 
 #[test]
 fn remote_database_is_listed_and_described_at_a_high_rtt() {
-    [700.0, 1500.0, 2500.0].into_iter().for_each(check_listing);
+    [700.0, 1500.0, 2500.0].into_iter().for_each(|rtt_ms| drop(check_listing(rtt_ms)));
 }
 
 #[test]
-#[should_panic(expected = "the catalog is unavailable")]
 fn remote_database_is_created_and_listed_at_the_highest_rtt() {
-    check_listing(5000.0);
+    let mut simulation = check_listing(MAX_NEW_RTT_MS);
+    let catalog = simulation.get_catalog(NodeId::new(RegionId(2), 2)).unwrap();
+    // Each change must succeed in its first attempt.
+    let changes = simulation.spawn_task(None, async move {
+        let definition = DatabaseDefinition {
+            survive: Some(Survive::Region),
+            ..DatabaseDefinition::new("other", "region-1")
+        };
+        catalog.create_databases(vec![definition]).await.unwrap();
+        let definition = TokenDefinition::new(vec![DatabaseScope::Name(NAME.into())], Access::Read);
+        let issued = catalog.create_token(None, definition).await.unwrap();
+        assert_eq!(catalog.revoke_token(&issued.record.id).await.unwrap(), Some(Vec::new()));
+        catalog.move_database(NAME, "region-0", None).await.unwrap();
+        assert_eq!(catalog.wait_for_move(NAME).await.unwrap().home_region, RegionId(0));
+        catalog.delete_database(NAME, None).await.unwrap();
+    });
+    assert!(simulation.run_until(400 * SECOND, |_| changes.take_result().is_some()));
 }
 
 /// Starts a backup of the database through node `A`. Returns the last sequence number that it has stored.
