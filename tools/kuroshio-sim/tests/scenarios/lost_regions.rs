@@ -252,3 +252,18 @@ fn retirement_is_refused_while_any_node_of_the_region_answers() {
     simulation.destroy_node(running_node);
     simulation.retire_region(DESTROYED);
 }
+
+/// Shows journal/bugs/open/retired-region-blocks-names.md.
+#[test]
+#[should_panic(expected = "its name cannot be moved or used again")]
+fn name_of_a_lost_database_is_created_again_after_its_deletion() {
+    let mut simulation = start_cluster(3, ProtocolVersion::LATEST);
+    simulation.create_database("game", DESTROYED, Survive::Zone);
+    simulation.wait_until_placed();
+    simulation.destroy_region(DESTROYED);
+    simulation.retire_region(DESTROYED);
+    simulation
+        .call_catalog(|catalog| async move { catalog.delete_database("game", None).await })
+        .expect("the deletion");
+    simulation.create_database("game", SURVIVING, Survive::Zone);
+}

@@ -84,3 +84,32 @@ fn single_pauses_of_a_node_cause_no_transfer() {
     assert_eq!(scenario.get_status(A).term, term);
     scenario.finish();
 }
+
+/// Shows journal/bugs/open/leader-stays-on-slow-node.md.
+#[test]
+#[should_panic(expected = "the slow node still leads")]
+fn leader_leaves_a_node_that_is_slow_from_the_start_of_its_leadership() {
+    let mut scenario = Scenario::start(|_| {});
+    scenario.commit_increments(1);
+    let (shard, simulation) = (scenario.shard, &mut scenario.simulation);
+    delay_sends(simulation, A);
+    assert!(simulation.run_until(3 * SECOND, |simulation| simulation.find_leader(shard) == Some(B)));
+    simulation.heal_network();
+    delay_sends(simulation, B);
+    simulation.run_for(8 * SECOND);
+    assert_ne!(simulation.find_leader(shard), Some(B), "the slow node still leads");
+}
+
+/// Shows journal/bugs/open/leader-stays-on-slow-node.md.
+#[test]
+#[should_panic(expected = "the slow node still leads")]
+fn leader_leaves_a_slow_node_while_most_nodes_are_slow() {
+    let mut scenario = Scenario::start(|_| {});
+    scenario.commit_increments(1);
+    let (shard, simulation) = (scenario.shard, &mut scenario.simulation);
+    for node in simulation.list_nodes().into_iter().filter(|&node| node != C) {
+        delay_sends(simulation, node);
+    }
+    simulation.run_for(30 * SECOND);
+    assert_eq!(simulation.find_leader(shard), Some(C), "the slow node still leads");
+}
