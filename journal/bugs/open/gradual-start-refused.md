@@ -8,3 +8,5 @@
 - **Tests.** `callers_that_start_gradually_*` in the router's `overload.rs`. The one with long waits is expected to fail.
 - **No fix at the gateway.** Its requests and their times are identical in both cases until the last caller has started, so any rule refuses both or neither.
   A fix needs clients that declare their bound, or an overload that is refused only near the deadline.
+- **A failed fix.** With `MIN_START_DELAY_US` at 1.1 s instead of 250 ms, the callers of the expected failure, who wait for 1 s, are not refused. But 9 of the 36 other overload tests that were run fail:
+  the first refusal of a real overload comes after 1.8 s, refusals in the simulator take up to 1.7 s instead of under 1 s, and requests to many light databases wait for 3.1 s. Callers with longer waits would still be refused.
