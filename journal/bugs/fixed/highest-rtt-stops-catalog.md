@@ -16,6 +16,6 @@ One attempt of each change, in the simulator, with three regions and a region-su
 **Fix.** A new cluster or region accepts at most 1,000 ms, which is also the most that `kuroshio dev` emulates. There, real processes created a database in 15 s, and committed in 2 s.
 Scaling the timeouts was rejected: a remote commit takes two round trips, which at 5,000 ms is its whole deadline, and the leases of 5 s determine when a revocation may answer.
 
-**Cost.** Values from 1,001 to 1,500 ms, which worked in the simulator, are refused too. An existing cluster keeps its values and its behavior.
+**Cost.** Values from 1,001 to 1,500 ms, which worked in the simulator, are refused too. An existing cluster keeps its values and [its behavior](../open/earlier-rtt-stops-catalog.md).
 
 **Tests.** `remote_database_is_created_and_listed_at_the_highest_rtt` runs each of those changes at the limit. The catalog's tests of invalid plans and membership changes check the refusal.

@@ -40,6 +40,13 @@ fn remote_database_is_listed_and_described_at_a_high_rtt() {
     [700.0, 1500.0, 2500.0].into_iter().for_each(|rtt_ms| drop(check_listing(rtt_ms)));
 }
 
+/// Shows journal/bugs/open/earlier-rtt-stops-catalog.md.
+#[test]
+#[should_panic(expected = "the catalog is unavailable")]
+fn remote_database_is_created_at_the_highest_rtt_of_an_earlier_release() {
+    check_listing(5000.0);
+}
+
 #[test]
 fn remote_database_is_created_and_listed_at_the_highest_rtt() {
     let mut simulation = check_listing(MAX_NEW_RTT_MS);
