@@ -20,16 +20,17 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Through a gateway of `3fea47d4`, `restore --keep-tokens` can rebind another tenant's imported token after a loss of the catalog](open/earlier-gateway-rebinds-imported-token.md)
 - [An erasure by `3fea47d4` drops a pop's destination, so a later erasure leaves the entry](open/earlier-leader-drops-pop-destination.md)
 - [Copies and backups that earlier releases made of their own restores have wrong request records](open/earlier-releases-leave-wrong-records.md)
+- [A cluster that an earlier release configured with a round-trip time of 2,000 ms or more can fail to create and move databases](open/earlier-rtt-stops-catalog.md)
 - [With a wrong clock, a delayed commit under a UUIDv7 applies in the next database of its name](open/fast-uuid-reaches-successor.md)
 - [Former voters on machine images serve their old state](open/former-voters-on-images-serve.md)
 - [A node ends if a full disk fails an fsync](open/full-disk-fails-fsync.md)
 - [A full disk can refuse pops, deletions and strong reads of expired keys](open/full-disk-refuses-removals.md)
 - [Callers with a bounded concurrency are refused if they start gradually](open/gradual-start-refused.md)
 - [Behind a retrying proxy that the client cannot detect, a refused commit can still apply](open/hidden-proxy-applies-refused-commit.md)
-- [At the highest permitted round-trip time, no database can be created](open/highest-rtt-stops-catalog.md)
 - [The watchdog does not notice a hung compaction or background task](open/hung-compaction-is-not-noticed.md)
 - [Voters on machine images resume while the region of their watermark is silent](open/images-resume-beside-silent-watermark.md)
 - [A region on machine images accepts a token whose revocation answered 200](open/images-revive-revoked-token.md)
+- [After an interrupted restore, a plain HTTP retry of a string id gets `incarnation_required`](open/interrupted-restore-requires-incarnation.md)
 - [A failed watch ends a Node.js process that uses `@deno/kv` 0.14.2](open/kv-watch-ends-client-process.md)
 - [Some of Deno's write errors lack their cause](open/kv-write-error-lacks-cause.md)
 - [Until `cluster finalize`, a Deno KV write under a string id can apply in two databases](open/kv-write-follows-recreation-until-finalize.md)
@@ -38,6 +39,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A late write can take back the last times of a killed, idle follower](open/late-write-voids-idle-follower-time.md)
 - [A change of the leader after a deletion's wait for backups reopens the database](open/leader-change-ends-deletion-closure.md)
 - [The gateway on the leader's node gets about twice the commits of another](open/leader-gateway-gets-more-commits.md)
+- [A leader stays on a node that was slow from the start of its leadership, or while most nodes are slow](open/leader-stays-on-slow-node.md)
 - [Before the finalization, voters without a leader yield to an override](open/leaderless-voters-yield-before-finalization.md)
 - [Requests can stay on a path with 40% loss for over 3 s](open/lossy-path-is-left-late.md)
 - [With a lost catalog, `backup --all` fails and `db list` only retries](open/lost-catalog-fails-backup-all.md)
@@ -56,15 +58,18 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [After a restore, an earlier UUIDv7 gets `request_id_expired` within its retention](open/restore-expires-earlier-uuids.md)
 - [A restore starts below a source whose skip it cannot see](open/restore-starts-below-unseen-skip.md)
 - [An id can repeat after the catalog has lost commits](open/resumed-catalog-repeats-ids.md)
+- [The names of a retired region's databases cannot be used again](open/retired-region-blocks-names.md)
 - [Before the finalization, the retirement of a move's source loses the database](open/retired-source-loses-target-before-finalization.md)
 - [`restore --keep-tokens` in a new cluster revives a token that was revoked after the backup's end](open/revocation-after-backup-is-lost.md)
 - [A saturated gateway can take over a second to refuse a commit](open/saturated-gateway-refuses-late.md)
+- [A saturated node or a large deletion delays the node's other databases](open/saturated-node-delays-other-databases.md)
 - [A bundle of 1,000 scores needs up to 270 MB of free space](open/scores-reserve-worst-case.md)
+- [The first commits of a TypeScript client with a slow clock get `request_id_expired`](open/slow-client-clock-expires-first-id.md)
 - [A deleted database keeps its disk space during the snapshot of another shard](open/snapshot-retains-deleted-records.md)
 - [An image from when one node of an earlier release was the whole cluster leads alone](open/sole-voter-image-leads-alone.md)
 - [A restarted sole voter serves nothing during an outage of the catalog](open/sole-voter-waits-for-catalog.md)
 - [A node that has missed a removal accepts the removed node](open/stale-node-trusts-removed-node.md)
-- [A gateway in a region without a member waits while its ingresses answer but reach no majority](open/stalled-ingress-hides-remote-members.md)
+- [A node that starts while its region is cut off fails `/readyz`, although it commits](open/start-during-cut-fails-readiness.md)
 - [The successor of a slow leader refuses calls that the former leader has received](open/successor-refuses-backlog-of-slow-leader.md)
 - [A sudden load on one database is refused until its read replicas have loaded](open/sudden-reads-are-refused.md)
 - [A reply can take longer than 10 s during a large transfer between nodes](open/transfer-outlasts-request-timeout.md)
@@ -269,6 +274,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A half-closed HTTP/1.1 client got no reply, although its commit took effect](fixed/half-closed-client-gets-no-reply.md)
 - [The target of a stalled move held forwarded requests without a time limit](fixed/held-requests-never-expire.md)
 - [`backup --all` failed for region-survivable databases at a round-trip time of 700 ms](fixed/high-rtt-stops-backup-all.md)
+- [The configuration accepted round-trip times at which no database could be created](fixed/highest-rtt-stops-catalog.md)
 - [Of two histories that exchanged memberships, one was retired](fixed/histories-that-meet-retire-one-side.md)
 - [The HPACK table of an idle connection retained up to 95 read buffers](fixed/hpack-table-retains-buffers.md)
 - [HTTP/2 replies have no `Date`, so a TypeScript client with a slow clock never commits](fixed/http2-reply-lacks-date.md)
@@ -670,6 +676,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A node that had missed a rotation verified a stale cluster directory](fixed/stale-node-verifies-stale-directory.md)
 - [A stale sealed source served again while the current copy was moving](fixed/stale-source-serves-beside-moving-copy.md)
 - [A member with a stalled disk was never removed, so a restart of another node stopped all their shards](fixed/stalled-disk-blocks-restart.md)
+- [A gateway in a region without a member waited while its ingresses answered but reached no majority](fixed/stalled-ingress-hides-remote-members.md)
 - [When a move's target failed, the source's node refused all other databases for 16 s](fixed/stalled-move-fills-router.md)
 - [While one region's disks stalled, gateways of another refused healthy databases](fixed/stalled-region-fills-router.md)
 - [Beyond 2,048 stalled databases, `restore --all` delayed the others of their placement](fixed/stalled-restores-block-placement.md)
