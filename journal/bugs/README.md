@@ -25,6 +25,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Former voters on machine images serve their old state](open/former-voters-on-images-serve.md)
 - [A node ends if a full disk fails an fsync](open/full-disk-fails-fsync.md)
 - [A full disk can refuse pops, deletions and strong reads of expired keys](open/full-disk-refuses-removals.md)
+- [A gateway that is cut off from the voters in its own region takes no relay](open/gateway-cut-from-local-voters-takes-no-relay.md)
 - [Callers with a bounded concurrency are refused if they start gradually](open/gradual-start-refused.md)
 - [Behind a retrying proxy that the client cannot detect, a refused commit can still apply](open/hidden-proxy-applies-refused-commit.md)
 - [The watchdog does not notice a hung compaction or background task](open/hung-compaction-is-not-noticed.md)

@@ -226,6 +226,29 @@ fn cut_node_links(simulation: &mut Simulation, nodes: &[NodeId], peers: &[NodeId
     simulation.disrupt_links(peers, nodes, LinkFault::Drop);
 }
 
+/// Commits through `gateway` while it is cut from the shard's other members, which are all in its region of `node_count` nodes.
+fn assert_commits_bypass_local_cut(node_count: u16, gateway: NodeId) {
+    let mut scenario = Scenario::start(|setup| setup.config = SimulationConfig::new(&[node_count, 3], 60.0));
+    let commits = Commits::start(&mut scenario.simulation, &scenario.client, gateway, 20);
+    let other_members = Vec::from_iter([A, B, C].into_iter().filter(|&member| member != gateway));
+    cut_node_links(&mut scenario.simulation, &[gateway], &other_members);
+    commits.assert_latencies(scenario, &[(6..30, 2 * 60 + 2 * COMMIT_MS)]);
+}
+
+/// An open bug: see `journal/bugs/open/gateway-cut-from-local-voters-takes-no-relay.md`.
+#[test]
+#[should_panic(expected = "left == right")]
+fn gateway_that_is_cut_from_the_members_in_its_region_commits_through_another_region() {
+    [A, B].into_iter().for_each(|gateway| assert_commits_bypass_local_cut(3, gateway));
+}
+
+/// The same open bug.
+#[test]
+#[should_panic(expected = "left == right")]
+fn gateway_that_is_cut_from_the_members_in_its_region_commits_through_a_neighbor() {
+    [GATEWAY, A, B].into_iter().for_each(|gateway| assert_commits_bypass_local_cut(5, gateway));
+}
+
 fn assert_cut_member_commits(seed: u64, reaction_s: u64, max_latency_ms: u64) {
     let founders = [A, NodeId::new(REMOTE, 0), NodeId::new(NEAR, 1)];
     for (gateway, leader) in [(A, A), (A, founders[2]), (founders[2], A), (founders[2], founders[2])] {
