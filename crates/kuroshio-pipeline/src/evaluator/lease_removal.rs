@@ -5,6 +5,7 @@
 //! leases of a queue that a bound divides are visited, and deleted one by one.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use kuroshio_proto::limits::{
     MAX_BOUND_BYTES, MAX_KEY_BYTES, MAX_POP_COUNT, MAX_PURGE_BYTES, MAX_PURGE_COUNT,
@@ -12,7 +13,7 @@ use kuroshio_proto::limits::{
 use kuroshio_proto::{Bundle, Key, KeyRange, ProtocolVersion, RejectionReason, iter_part_offsets, key};
 
 use super::claim::{CLAIM_PART, parse_lease_depth};
-use super::{Abort, RowSource, Transaction, matches_queue_key};
+use super::{Abort, Missing, RowSource, Transaction, matches_queue_key};
 use crate::format::row::Row;
 use crate::work::OPERATION_NS;
 
@@ -20,6 +21,8 @@ use crate::work::OPERATION_NS;
 const MAX_DELETED_COUNT: usize = MAX_POP_COUNT as usize;
 /// The factor by which purges of leases may exceed the limits of unfinished purges, whose admission cannot count them.
 const PURGE_LIMIT_FACTOR: usize = 2;
+/// The depths that may each take a round of fetches. One more round fetches a lease of every remaining depth.
+const MAX_SEQUENTIAL_DEPTH_COUNT: usize = 16;
 
 /// The state of one bundle.
 #[derive(Default)]
@@ -65,11 +68,10 @@ impl<S: RowSource> Transaction<'_, S> {
             return Ok(());
         }
         let ranges = Vec::from_iter(bundle.iter_erased_parts(purged_range));
-        let mut min_depth = 0;
-        while !ranges.is_empty()
-            && let Some(depth) = self.find_lease_depth(min_depth)?
-        {
-            min_depth = depth + 1;
+        if ranges.is_empty() {
+            return Ok(());
+        }
+        for depth in self.list_lease_depths()? {
             // The key of an entry that was claimed from other leases does not begin with that of its first queue.
             let mut visited_ranges =
                 vec![KeyRange::from_prefix(&key!["$claim", depth as u32].append_bytes(CLAIM_PART))];
@@ -85,9 +87,27 @@ impl<S: RowSource> Transaction<'_, S> {
         Ok(())
     }
 
-    /// Returns the lowest depth from `min_depth` that has a lease.
-    fn find_lease_depth(&mut self, min_depth: usize) -> Result<Option<usize>, Abort> {
-        let [start, end] = [min_depth, MAX_KEY_BYTES].map(|depth| key!["$claim", depth as u32]);
+    /// Returns the depths that have a lease. It ends the evaluation until all are known, because each round repeats it.
+    fn list_lease_depths(&mut self) -> Result<Vec<usize>, Abort> {
+        let (mut depths, mut min_depth, missing_count) = (Vec::new(), 0, self.missing.ranges.len());
+        while let Some(depth) = self.find_lease_depth(min_depth..MAX_KEY_BYTES)? {
+            depths.push(depth);
+            min_depth = depth + 1;
+        }
+        if self.missing.ranges.len() == missing_count {
+            return Ok(depths);
+        }
+        if depths.len() >= MAX_SEQUENTIAL_DEPTH_COUNT {
+            for depth in min_depth..MAX_KEY_BYTES {
+                self.find_lease_depth(depth..depth + 1)?;
+            }
+        }
+        Err(Abort::Missing(Missing::default()))
+    }
+
+    /// Returns the lowest of `depths` that has a lease.
+    fn find_lease_depth(&mut self, depths: Range<usize>) -> Result<Option<usize>, Abort> {
+        let [start, end] = [depths.start, depths.end].map(|depth| key!["$claim", depth as u32]);
         let rows = self.list_live_rows(&KeyRange { start, end }, 1, false)?.0;
         Ok(rows.first().and_then(|(key, _)| parse_lease_depth(key)))
     }

@@ -200,6 +200,26 @@ fn bundle_with_the_most_ranges_removes_the_leases_of_each_at_every_depth() {
 }
 
 #[test]
+fn rounds_of_fetches_do_not_grow_with_the_number_of_depths() {
+    let mut host = start_versioned_host(ProtocolVersion::V8);
+    let (mut prefix, depth_count) = (key!["player"], 100);
+    for _ in 0..depth_count {
+        // No fetch reads ahead past the leases of one depth.
+        create_leases(&mut host, &prefix, 65);
+        prefix = prefix.append_bytes(&key![true]);
+    }
+    create_leases(&mut host, &key!["guild"].append_bytes(&prefix), 1);
+    let earlier_count = count_leases(&mut host);
+    host.change_epoch(0);
+    let earlier_row_count = host.pipeline.get_metrics().scanned_row_count;
+    host.execute_mutations(build_purge_and_erasure(KeyRange::from_prefix(&key!["guild"]))).unwrap();
+    // Each evaluation visits one row of every known depth.
+    let row_count = host.pipeline.get_metrics().scanned_row_count - earlier_row_count;
+    assert!(row_count < 10 * depth_count, "row_count is {row_count}");
+    assert_eq!(count_leases(&mut host), earlier_count - 1);
+}
+
+#[test]
 fn divided_queue_with_too_many_leases_rejects_the_bundle() {
     let mut host = start_versioned_host(ProtocolVersion::V8);
     create_leases(&mut host, &key!["player"], MAX_RANGE_KEY_COUNT + 1);
