@@ -35,6 +35,7 @@ pub struct NodeBudget {
     /// By whether a shard spans regions.
     expansions: [Arc<ByteBudget>; 2],
     move_chunks: Arc<ByteBudget>,
+    swept_records: Arc<ByteBudget>,
     large_apply_lock: Mutex<Option<u64>>,
     bulk_rate: Arc<BulkRate>,
     log_stall_us: AtomicU64,
@@ -63,6 +64,7 @@ impl NodeBudget {
                 ByteBudget::new("the expanded bundles of the leader's node", max_in_flight_bytes / 2)
             }),
             move_chunks: ByteBudget::new("the unacknowledged chunks of moves", max_in_flight_bytes / 4),
+            swept_records: ByteBudget::new("the records of the sweeps of erasures", max_in_flight_bytes / 4),
             large_apply_lock: Mutex::default(),
             log_stall_us: AtomicU64::new(0),
             next_log_probe_us: AtomicU64::new(0),
@@ -88,6 +90,11 @@ impl NodeBudget {
     /// Returns the budget of the chunks that the node's moves have read, until they are acknowledged. They count as in flight.
     pub fn get_move_budget(&self) -> &Arc<ByteBudget> {
         &self.move_chunks
+    }
+
+    /// Returns the budget of the request records that the sweeps of erasures are decoding, or have rewritten and not applied.
+    pub(crate) fn get_sweep_budget(&self) -> &Arc<ByteBudget> {
+        &self.swept_records
     }
 
     /// Blocks until no other replica of the node applies an unusually large entry. An apply holds several copies of it.

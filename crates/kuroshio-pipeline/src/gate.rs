@@ -186,6 +186,10 @@ impl Gate {
         self.waiters[waiter.0].deadline_us
     }
 
+    pub fn get_address(&self, waiter: &Waiter) -> ReplyAddress {
+        self.waiters[waiter.0].address
+    }
+
     pub fn get_requester(&self, waiter: &Waiter) -> NodeId {
         self.waiters[waiter.0].address.node
     }

@@ -2,6 +2,9 @@
 //!
 //! An id stays here until its record is visible in store snapshots, and every further copy joins it. So an id
 //! that is not here either has no record or has one in every later snapshot, and it is never sequenced twice.
+//!
+//! The host copies an outcome for each waiter, so each reserves its memory. Those that cannot stay in their request,
+//! which reads the record again once it is applied and the budget has room.
 
 use std::hash::BuildHasher;
 use std::hint::black_box;
@@ -11,13 +14,17 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
+use kuroshio_budget::Reservation;
+use kuroshio_proto::limits::UNRESERVED_RESULT_BYTES;
 use kuroshio_proto::transfer::{ExportedOutcome, RequestStatus};
 use kuroshio_proto::{
-    Bundle, BundleHash, DatabaseId, OrderedSlab, RequestId, UnknownReason, prefetch_later_element,
+    Bundle, BundleHash, DatabaseId, OrderedSlab, ReplyAddress, RequestId, Unknown, UnknownReason,
+    prefetch_later_element,
 };
 use kuroshio_storage::StorageError;
 use smallvec::SmallVec;
 
+use crate::context::Context;
 use crate::evaluator::Work;
 use crate::format::erasure::{ErasureFilter, ErasureQueue};
 use crate::format::recorded_reply::decode_record_sequence;
@@ -58,7 +65,7 @@ pub(crate) struct Request {
     pub id: RequestId,
     /// `None` for a cancellation.
     pub bundle_hash: Option<BundleHash>,
-    /// `None` once the request is sequenced.
+    /// `None` once the request is sequenced, or its record was found.
     pub work: Option<Work>,
     pub cost_bytes: usize,
     pub waiters: SmallVec<[(Waiter, WaiterKind); 1]>,
@@ -81,6 +88,7 @@ pub(crate) struct UnfilteredReply {
     waiter: Waiter,
     kind: WaiterKind,
     record: Arc<ErasedRecord>,
+    reservation: Option<Reservation>,
 }
 
 impl UnfilteredReply {
@@ -98,7 +106,8 @@ impl UnfilteredReply {
                 ..*original
             }
         });
-        gate.hold_reply(database, self.waiter, select_reply(id, record, self.kind));
+        let reply = attach_reservation(select_reply(id, record, self.kind), self.reservation);
+        gate.hold_reply(database, self.waiter, reply);
     }
 }
 
@@ -127,9 +136,11 @@ impl Request {
         waiter: Waiter,
         kind: WaiterKind,
         committed: &ErasureQueue,
-        gate: &mut Gate,
+        context: &mut Context,
     ) -> Option<UnfilteredReply> {
-        if let Some(record) = &self.record {
+        if let Some(record) = &self.record
+            && let Ok(reservation) = reserve_reply(record, &waiter, context)
+        {
             if !committed.erasures.is_empty() {
                 self.erased_record.take_if(|erased| erased.filter.started_count != committed.started_count);
                 let erased = self.erased_record.get_or_insert_with(|| {
@@ -141,36 +152,72 @@ impl Request {
                         filtered: OnceLock::new(),
                     })
                 });
-                return Some(UnfilteredReply { waiter, kind, record: Arc::clone(erased) });
+                return Some(UnfilteredReply { waiter, kind, record: Arc::clone(erased), reservation });
             }
-            gate.hold_reply(database, waiter, select_reply(&self.id, record, kind));
+            let reply = attach_reservation(select_reply(&self.id, record, kind), reservation);
+            context.gate.hold_reply(database, waiter, reply);
         } else if self.waiters.len() < MAX_WAITER_COUNT {
             self.waiters.push((waiter, kind));
         } else {
             let message =
                 format!("request_id {} has {MAX_WAITER_COUNT} waiting copies, the maximum", self.id);
-            gate.send_reply(waiter, encode_full_queue(message));
+            context.gate.send_reply(waiter, encode_full_queue(message));
         }
         None
     }
 
     /// Publishes the `record` of a batch that has just committed. That commit confirms the leadership for the
     /// first copy, which arrived before the batch was proposed.
-    pub fn publish_commit(&mut self, database: DatabaseId, record: RequestRecord, gate: &mut Gate) {
+    pub fn publish_commit(&mut self, database: DatabaseId, record: RequestRecord, context: &mut Context) {
         assert!(self.record.is_none(), "request_id {} is committed although it has a record", self.id);
         prefetch_later_element(self);
         let (waiter, kind) = self.waiters.remove(0);
-        gate.send_reply(waiter, select_reply(&self.id, &record, kind));
-        self.publish_record(database, record, gate);
+        let address = context.gate.get_address(&waiter);
+        context.gate.send_reply(waiter, select_reply(&self.id, &record, kind));
+        self.answer_waiters(database, &record, address, context);
+        self.record = Some(record);
     }
 
-    /// Answers the present and future waiters from the durable `record`. They wait for a read barrier, because a
-    /// newer leader may have deleted the database, and the record with it.
-    pub fn publish_record(&mut self, database: DatabaseId, record: RequestRecord, gate: &mut Gate) {
-        for (waiter, kind) in self.waiters.drain(..) {
-            gate.hold_reply(database, waiter, select_reply(&self.id, &record, kind));
+    /// Answers the waiters with `reserved_address`, and those that can reserve the durable `record`. They wait for a read
+    /// barrier, because a newer leader may have deleted the database, and the record with it.
+    pub fn answer_waiters(
+        &mut self,
+        database: DatabaseId,
+        record: &RequestRecord,
+        reserved_address: ReplyAddress,
+        context: &mut Context,
+    ) {
+        for (waiter, kind) in std::mem::take(&mut self.waiters) {
+            // A router sends one result at a time to an address, so its retransmissions need no further memory.
+            let is_reserved = context.gate.get_address(&waiter) == reserved_address;
+            match if is_reserved { Ok(None) } else { reserve_reply(record, &waiter, context) } {
+                Ok(reservation) => {
+                    let reply = attach_reservation(select_reply(&self.id, record, kind), reservation);
+                    context.gate.hold_reply(database, waiter, reply);
+                }
+                Err(_) => self.waiters.push((waiter, kind)),
+            }
         }
-        self.record = Some(record);
+    }
+}
+
+/// Reserves the copy of `record` that `waiter` receives, unless it is small.
+fn reserve_reply(
+    record: &RequestRecord,
+    waiter: &Waiter,
+    context: &Context,
+) -> Result<Option<Reservation>, Unknown> {
+    if record.reply.len() <= UNRESERVED_RESULT_BYTES {
+        return Ok(None);
+    }
+    let mut reservation = context.create_result_reservation(context.gate.get_requester(waiter));
+    reservation.resize_by_size_class(record.reply.len()).map(|()| Some(reservation))
+}
+
+fn attach_reservation(reply: Bytes, reservation: Option<Reservation>) -> Bytes {
+    match reservation {
+        Some(reservation) => reservation.attach_to(reply),
+        None => reply,
     }
 }
 

@@ -26,7 +26,7 @@ use crate::context::Context;
 use crate::evaluator::Work;
 use crate::format::descriptor::DatabaseState;
 use crate::format::erasure::ErasureFilter;
-use crate::format::request_record::{RecordLookup, share_bucket};
+use crate::format::request_record::{RecordLookup, UnreservedOutcome, share_bucket};
 use crate::gate::{
     HeadRequest, Query, QueryKind, Waiter, encode_database_not_found, encode_diverged_copy,
     encode_full_queue, encode_load_mismatch, encode_result, encode_unknown,
@@ -165,7 +165,7 @@ impl Database {
                 return context.gate.hold_reply(self.id, waiter, encode_database_not_found());
             }
             let erasures = &self.committed.contents.erasure_queue;
-            let reply = request.join_waiter(self.id, waiter, kind, erasures, &mut context.gate);
+            let reply = request.join_waiter(self.id, waiter, kind, erasures, context);
             return self.unfiltered_replies.extend(reply);
         }
         let Some(waiter) = self.reserve_memory(waiter, cost_bytes, context) else { return };
@@ -208,7 +208,11 @@ impl Database {
         let mut uncertain_ids = Vec::new();
         for input in std::mem::take(&mut self.arrivals) {
             if let Input::Request(index) = input {
-                let id = &self.requests[index].id;
+                let Request { id, work, .. } = &self.requests[index];
+                if work.is_none() {
+                    uncertain_ids.push((id.clone(), index));
+                    continue;
+                }
                 if let IdStatus::Uncertain(load) = self.recent_ids.classify_id(id, context.now.monotonic_us) {
                     uncertain_ids.push((id.clone(), index));
                     if let Some(load) = load {
@@ -226,8 +230,9 @@ impl Database {
         let reads = uncertain_ids.chunk_by(|first, second| share_bucket(&first.0, &second.0)).collect_vec();
         for task_reads in reads.chunks(context.config.job_read_count.max(1)) {
             let (ids, indexes): (_, Vec<_>) = task_reads.iter().copied().flatten().cloned().unzip();
-            let requesters =
-                indexes.iter().map(|&index| context.gate.get_requester(&self.requests[index].waiters[0].0));
+            let requesters = indexes.iter().map(|&index| {
+                context.gate.get_requester(self.requests[index].find_last_waiter(&context.gate))
+            });
             let reservations =
                 requesters.map(|requester| context.create_result_reservation(requester)).collect();
             let task = Task::FindRequests {
@@ -297,7 +302,23 @@ impl Database {
                 }
                 Some(record) => {
                     context.metrics.duplicate_count += 1;
-                    self.remove_request(index, context).publish_record(self.id, record, &mut context.gate);
+                    let request = &mut self.requests[index];
+                    let address = context.gate.get_address(request.find_last_waiter(&context.gate));
+                    request.answer_waiters(self.id, &record, address, context);
+                    if request.waiters.is_empty() {
+                        self.remove_request(index, context);
+                    } else {
+                        request.work = None;
+                        let outcome = UnreservedOutcome { size_bytes: record.reply.len() };
+                        self.defer_lookup(DeferredLookup::Request(index), outcome, context);
+                    }
+                }
+                None if request.work.is_none() => {
+                    let message = format!(
+                        "the record of request_id {} was removed while this copy waited for memory",
+                        request.id
+                    );
+                    self.fail_request(index, &encode_unknown(UnknownReason::Unavailable, message), context);
                 }
                 None => new_indexes.push(index),
             }

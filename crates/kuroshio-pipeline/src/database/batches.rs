@@ -39,7 +39,7 @@ use crate::record_limit::{RecordUsage, exceeds_size_margin, exceeds_size_quota};
 use crate::record_upload::build_upload_evaluation;
 use crate::requests::RequestIndex;
 use crate::resolved_batch::{ResolvedBatch, append_deadline_removal, append_deadline_writes};
-use crate::sequencer::{FinalEffect, GatedOutput, SequencedBatch, StampedWork};
+use crate::sequencer::{FinalEffect, GatedOutput, Input, SequencedBatch, StampedWork};
 use crate::work::{MAX_BUNDLE_WORK_NS, OPERATION_NS, estimate_copy_ns};
 use crate::writer::EncodedBatch;
 
@@ -739,7 +739,7 @@ impl Database {
         context.metrics.speculated_bundle_count -= batch.bundle_count;
         context.metrics.durable_bundle_count += batch.bundle_count;
         for (index, record) in std::mem::take(&mut batch.records) {
-            self.requests[index].publish_commit(self.id, record, &mut context.gate);
+            self.requests[index].publish_commit(self.id, record, context);
         }
         for output in std::mem::take(&mut batch.outputs) {
             match output {
@@ -778,8 +778,14 @@ impl Database {
             self.expansion.release_bytes(batch.reserved_bytes);
             self.requests.prefetch_requests(&batch.requests);
             for index in batch.requests {
-                let request = self.remove_request(index, context);
+                let request = &mut self.requests[index];
                 self.recent_ids.insert_id(&request.id, context.now.monotonic_us);
+                if request.waiters.is_empty() {
+                    self.remove_request(index, context);
+                } else {
+                    (request.record, request.erased_record) = (None, None);
+                    self.arrivals.push(Input::Request(index));
+                }
             }
             self.reset_moved_stages(batch.kind, &batch.descriptor, context);
             if batch.kind == BatchKind::Deletion {
@@ -787,7 +793,7 @@ impl Database {
                 self.sequencer.resume_after_deletion();
             }
             if batch.ends_maintenance {
-                self.maintenance_floors = None;
+                (self.maintenance_floors, self.sweep_reservation) = (None, None);
                 self.has_expiry_backlog = false;
             }
             self.applied = batch.descriptor;

@@ -20,7 +20,7 @@ mod uploads;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kuroshio_budget::DiskPriority;
+use kuroshio_budget::{DiskPriority, Reservation};
 use kuroshio_proto::{DatabaseId, FenceSet, Key};
 use kuroshio_storage::StorageError;
 
@@ -104,6 +104,8 @@ pub(crate) struct Database {
     /// Set from the start of a maintenance run until its batch is applied. Covers the batches that were not
     /// applied at the start.
     maintenance_floors: Option<Floors>,
+    /// The memory of the records that the active maintenance run decodes, and then of those that it rewrites.
+    sweep_reservation: Option<Reservation>,
     /// Whether the latest maintenance run left overdue or purged keys for the next one.
     has_expiry_backlog: bool,
     /// The deadlines that were written during the latest maintenance run.
@@ -156,6 +158,7 @@ impl Database {
             long_polls: BTreeMap::new(),
             tasks: TaskState::default(),
             maintenance_floors: None,
+            sweep_reservation: None,
             has_expiry_backlog: false,
             written_deadline_count: 0,
             expiry_grants: VecDeque::new(),
@@ -239,7 +242,10 @@ impl Database {
 
     /// Returns whether [`Self::advance_stages`] may have work after a commit or an apply.
     pub fn has_queued_work(&self) -> bool {
-        !(self.ready_queries.is_empty() && self.sequencer.is_empty() && self.unresolved_batches.is_empty())
+        !self.arrivals.is_empty()
+            || !self.ready_queries.is_empty()
+            || !self.sequencer.is_empty()
+            || !self.unresolved_batches.is_empty()
             || self.awaits_apply
             || !self.waiting_reads.is_empty()
             || self.move_state.is_some()
@@ -324,6 +330,10 @@ impl Database {
             }
             Task::ScanForMaintenance(scan) => {
                 self.has_expiry_backlog = scan.has_expiry_backlog;
+                if let Some(reservation) = &mut self.sweep_reservation {
+                    reservation
+                        .release_bytes(reservation.get_size_bytes().saturating_sub(scan.plan.writes.len()));
+                }
                 if let Some(grant) = scan.expiry_grant {
                     self.expiry_grants.push_front(grant);
                 }
@@ -348,6 +358,10 @@ impl Database {
 
     fn start_due_maintenance(&mut self, context: &mut Context) -> Result<(), StorageError> {
         if !self.is_maintenance_due(context) {
+            return Ok(());
+        }
+        if !self.reserve_sweep_memory(context) && !self.is_maintenance_due(context) {
+            self.schedule_maintenance(context);
             return Ok(());
         }
         let floors = self.evaluated_batches.iter().map(|batch| batch.floors);

@@ -300,7 +300,7 @@ impl Database {
             self.applied.header.get_forwarding().is_some() && descriptor.header.get_forwarding().is_none();
         if is_activation || kind == BatchKind::Removal {
             context.released_overlays.push(self.overlay.take_contents());
-            self.maintenance_floors = None;
+            (self.maintenance_floors, self.sweep_reservation) = (None, None);
         }
         if is_activation {
             self.start_stages(&descriptor.header);
@@ -351,7 +351,8 @@ impl Database {
                 Input::Expiry(_, reads) => queries.extend(reads),
                 Input::ExpiredLookup(_, query) => queries.push(*query),
                 Input::Control(control) => queries.push(control.2),
-                Input::Trim(_) | Input::Move(..) => {}
+                Input::Trim(_) => self.sweep_reservation = None,
+                Input::Move(..) => {}
             }
         }
         for query in queries {

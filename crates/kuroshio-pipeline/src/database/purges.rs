@@ -1,7 +1,8 @@
 //! Begins the purges and erasures of a database, indexes the later writes into purged ranges, and paces their maintenance runs.
 
 use foldhash::HashMap;
-use kuroshio_budget::DiskPriority;
+use kuroshio_budget::{DiskPriority, MemoryPriority};
+use kuroshio_proto::limits::MAX_FAILED_CHECK_BYTES;
 use kuroshio_proto::transfer::{ERASURE_KEY, build_purge_key};
 use kuroshio_proto::{Bundle, DatabaseId, Key, KeyRange, codec};
 
@@ -18,6 +19,8 @@ use crate::resolved_batch::ResolvedBatch;
 const ROW_INTERVAL_US: u64 = 20;
 /// The rows of one run. The bundles that arrive during it wait for their removal.
 const MAX_RUN_ROW_COUNT: usize = 4 * EXPIRY_BUNDLE_KEY_COUNT;
+/// The stored size of a database up to which the sweeps of its erasures reserve no memory.
+const MAX_UNRESERVED_SWEEP_BYTES: usize = 1 << 20;
 
 /// A database's reservation of a part of its shard's rate.
 #[derive(Default)]
@@ -34,6 +37,16 @@ pub(crate) struct PurgeSchedule {
     pacings: HashMap<DatabaseId, PurgePacing>,
     /// The monotonic time up to which runs are reserved.
     next_start_us: u64,
+}
+
+impl PurgeSchedule {
+    /// Reserves the first free interval from `min_start_us` for a run of `database`.
+    fn append_run(&mut self, database: DatabaseId, row_count: usize, min_start_us: u64) {
+        let row_count = row_count.clamp(EXPIRY_BUNDLE_KEY_COUNT, MAX_RUN_ROW_COUNT);
+        let start_us = self.next_start_us.max(min_start_us);
+        self.pacings.insert(database, PurgePacing { start_us: Some(start_us), row_count });
+        self.next_start_us = start_us + row_count as u64 * ROW_INTERVAL_US;
+    }
 }
 
 /// Adds the purges and erasures of `bundle`, which has committed as `sequence`, to `contents` and to the next event of `resolved`.
@@ -94,10 +107,34 @@ impl Database {
         }
         let pacing = schedule.pacings.entry(self.id).or_default();
         if pacing.start_us.is_none() {
-            pacing.row_count = (2 * pacing.row_count).clamp(EXPIRY_BUNDLE_KEY_COUNT, MAX_RUN_ROW_COUNT);
-            let start_us = *pacing.start_us.insert(schedule.next_start_us.max(context.now.monotonic_us));
-            schedule.next_start_us = start_us + pacing.row_count as u64 * ROW_INTERVAL_US;
+            let row_count = 2 * pacing.row_count;
+            schedule.append_run(self.id, row_count, context.now.monotonic_us);
         }
+    }
+
+    /// Reserves the largest record that a due sweep can meet, because its size is unknown until it is in memory. Returns
+    /// `false` if the node has no room. The database then has a later run.
+    pub(super) fn reserve_sweep_memory(&mut self, context: &mut Context) -> bool {
+        let contents = &self.applied.contents;
+        let stored_bytes = (contents.size_bytes + contents.timed_records.size_bytes) as usize;
+        if contents.erasure_queue.erasures.is_empty()
+            || stored_bytes <= MAX_UNRESERVED_SWEEP_BYTES
+            || self.get_purge_time_ms(context) > 0
+        {
+            return true;
+        }
+        let mut reservation =
+            context.budget.node.get_sweep_budget().create_reservation(Some(context.shard.0.into()));
+        if reservation
+            .add_bytes_within(stored_bytes.min(MAX_FAILED_CHECK_BYTES), MemoryPriority::Overcommit)
+            .is_ok()
+        {
+            self.sweep_reservation = Some(reservation);
+            return true;
+        }
+        let min_start_us = context.now.monotonic_us + EXPIRY_BUNDLE_KEY_COUNT as u64 * ROW_INTERVAL_US;
+        context.purge_schedule.append_run(self.id, EXPIRY_BUNDLE_KEY_COUNT, min_start_us);
+        false
     }
 
     /// Returns the quorum time at which the next run of a purge is due, which is 0 if it can start now.

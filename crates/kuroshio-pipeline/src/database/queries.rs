@@ -301,9 +301,9 @@ impl Database {
         context: &mut Context,
     ) -> Result<(), StorageError> {
         if let Some(request) = self.requests.find_request(&id) {
+            drop(reservation);
             let erasures = &self.committed.contents.erasure_queue;
-            let reply =
-                request.join_waiter(self.id, query.waiter, WaiterKind::Lookup, erasures, &mut context.gate);
+            let reply = request.join_waiter(self.id, query.waiter, WaiterKind::Lookup, erasures, context);
             self.unfiltered_replies.extend(reply);
             self.release_memory(query.cost_bytes, context);
             return Ok(());

@@ -8,7 +8,8 @@ use std::task::Wake;
 use kuroshio_proto::*;
 
 use super::host::{Host, build_route};
-use super::scenarios::{DATABASE, OTHER_DATABASE, build_add, get_unknown_reason, start_host};
+use super::scenarios::{DATABASE, OTHER_DATABASE, build_add, build_set, get_unknown_reason, start_host};
+use crate::job::Task;
 use crate::{NodeBudget, PipelineConfig};
 
 const VALUE_BYTES: usize = 60_000;
@@ -74,6 +75,126 @@ fn recorded_outcomes_beyond_the_result_budget_wait_until_it_has_room() {
         assert!(tokens.iter().map(|token| &host.replies[token]).eq(&outcomes));
         assert_eq!((budget.get_reserved_bytes(), host.budget.get_in_flight_bytes()), (0, 0));
     }
+}
+
+/// Runs `host` until it is idle. The replies between two rounds of jobs and barriers must fit in the result budget, beside one first execution.
+fn run_with_bounded_replies(host: &mut Host) {
+    let max_count =
+        host.budget.get_result_budget().get_max_bytes() / (CHECK_COUNT as usize * VALUE_BYTES) + 1;
+    loop {
+        let previous_count = host.replies.len();
+        (0..100).for_each(|_| host.advance_pipeline());
+        let reply_count = host.replies.len() - previous_count;
+        assert!(reply_count <= max_count, "reply_count is {reply_count}, expected at most {max_count}");
+        if host.is_idle() {
+            return;
+        }
+        host.finish_jobs();
+        while host.commit_entry().is_some() || host.confirm_barrier().is_some() {}
+        host.write_entries(host.committed.len());
+        host.report_applied_entries();
+    }
+}
+
+#[test]
+fn copies_of_a_request_each_reserve_its_outcome() {
+    let build_erasure = || Bundle::from_erased_range(KeyRange::from_prefix(&key!["player"])).mutations;
+    for state in ["uncommitted", "unapplied", "unapplied during an erasure", "applied"] {
+        for build_operation in [build_failing_commit, Operation::Cancel, Operation::Lookup] {
+            let mut host = start_filled_host(CHECK_COUNT);
+            if state == "unapplied during an erasure" {
+                host.send_mutations(DATABASE, build_erasure());
+            }
+            let id = host.generate_id();
+            let first_token = host.send_request(DATABASE, build_failing_commit(id.clone()));
+            host.run_evaluation();
+            while state != "uncommitted" && host.commit_entry().is_some() {}
+            if state == "applied" {
+                host.run_until_idle();
+            }
+            let tokens: Vec<_> =
+                (0..30).map(|_| host.send_request(DATABASE, build_operation(id.clone()))).collect();
+            host.advance_pipeline();
+            host.confirm_barrier();
+            run_with_bounded_replies(&mut host);
+            let outcome = &host.replies[&first_token];
+            assert!(
+                outcome.is_ok() && tokens.iter().all(|token| host.replies[token] == *outcome),
+                "state is {state}"
+            );
+            let budget = &host.budget;
+            assert_eq!(
+                (budget.get_result_budget().get_reserved_bytes(), budget.get_in_flight_bytes()),
+                (0, 0)
+            );
+        }
+    }
+}
+
+#[test]
+fn retransmissions_share_a_reservation_and_a_waiting_copy_is_never_executed_again() {
+    let mut host = start_filled_host(CHECK_COUNT);
+    let mut reservation = host.budget.get_result_budget().create_reservation(None);
+    reservation.force_bytes(reservation.get_budget().get_max_bytes());
+    let id = RequestId::Permanent("order".into());
+    let address = ReplyAddress { node: NodeId(1), token: 0 };
+    for _ in 0..2 {
+        host.pipeline.handle_request(host.now, address, DATABASE, build_failing_commit(id.clone()));
+    }
+    let token = host.send_request(DATABASE, build_failing_commit(id));
+    host.run_evaluation();
+    while host.commit_entry().is_some() {}
+    let first_reply = host.pipeline.take_replies();
+    host.run_until_idle();
+    assert_eq!(first_reply, [(address, ShardReply::Done(codec::encode(&host.replies[&0])))]);
+    assert!(!host.replies.contains_key(&token));
+
+    host.execute_operation(Operation::Delete { revision: 2 }).ok();
+    host.execute_operation(Operation::Configure { revision: 3, settings: DatabaseSettings::default() })
+        .unwrap();
+    drop(reservation);
+    host.run_until_idle();
+    assert_eq!(get_unknown_reason(&host.replies[&token]), Some(UnknownReason::Unavailable));
+    assert_eq!(host.budget.get_in_flight_bytes(), 0);
+}
+
+#[test]
+fn few_databases_sweep_large_outcomes_at_once() {
+    let mut host = start_filled_host(0);
+    let databases = Vec::from_iter((10..22).map(|offset| DatabaseId(DATABASE.0 + offset)));
+    for &database in &databases {
+        host.send_request(
+            database,
+            Operation::Configure { revision: 1, settings: DatabaseSettings::default() },
+        );
+        host.run_until_idle();
+        host.send_mutations(database, vec![build_set(key!["save"], VALUE_BYTES, None)]);
+        let checks = vec![Check::Versionstamp { key: key!["save"], expected: None }; CHECK_COUNT as usize];
+        let id = host.generate_id();
+        host.send_request(database, Operation::new_commit(id, Bundle { checks, mutations: Vec::new() }));
+        host.run_until_idle();
+    }
+    for &database in &databases {
+        host.send_mutations(
+            database,
+            Bundle::from_erased_range(KeyRange::from_prefix(&key!["player"])).mutations,
+        );
+    }
+    host.run_until_idle();
+    for _ in 0..4 * databases.len() {
+        host.advance_time(1000);
+        (0..databases.len()).for_each(|_| host.advance_pipeline());
+        let run_count =
+            host.jobs.iter().filter(|job| matches!(*job.task, Task::ScanForMaintenance(_))).count();
+        assert!(run_count <= 5, "run_count is {run_count}");
+        host.run_until_idle();
+    }
+    for database in databases {
+        let token = host.send_request(database, Operation::Describe);
+        host.run_until_idle();
+        assert!(matches!(&host.replies[&token], Ok(Response::Database(status)) if status.erasure_count == 0));
+    }
+    assert_eq!(host.budget.get_sweep_budget().get_reserved_bytes(), 0);
 }
 
 #[test]
