@@ -36,6 +36,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Some of Deno's write errors lack their cause](open/kv-write-error-lacks-cause.md)
 - [Until `cluster finalize`, a Deno KV write under a string id can apply in two databases](open/kv-write-follows-recreation-until-finalize.md)
 - [A large SDK call can take 20 s to leave a slow gateway](open/large-call-stays-on-slow-gateway.md)
+- [Outcomes of several MB under string ids take a small node beyond `memory_mib`](open/large-outcomes-fill-state-store.md)
 - [Large results beside a bulk load take a small node beyond `memory_mib`](open/large-results-exceed-memory.md)
 - [A late write can take back the last times of a killed, idle follower](open/late-write-voids-idle-follower-time.md)
 - [A change of the leader after a deletion's wait for backups reopens the database](open/leader-change-ends-deletion-closure.md)
@@ -208,6 +209,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Answered feed polls leave polls behind that fill the router and refuse every tenant](fixed/ended-polls-fill-router.md)
 - [A refused `enqueue` took 24 times the memory of its body](fixed/enqueue-fields.md)
 - [With `NODE_USE_ENV_PROXY=1`, Deno sent the token of a loopback URL to `HTTP_PROXY`](fixed/env-proxy-receives-loopback-token.md)
+- [The sweeps of erasures rewrote large outcomes without a reservation](fixed/erasure-sweeps-reserve-no-memory.md)
 - [An error reply left a healthy shard marked as silent](fixed/error-reply-marks-shard-silent.md)
 - [A busy gateway discards an outcome that grows in JSON](fixed/escaped-outcome-is-discarded.md)
 - [Eventual reads failed with `timeout` after 85 ms when a database returned to a former shard](fixed/eventual-read-times-out-after-move.md)
@@ -492,6 +494,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Behind a proxy that retries, a commit that ended as `overloaded` or `rate_limited` could still apply](fixed/proxy-copy-applies-after-refusal.md)
 - [One proxy's 404 page ended calls that were waiting on a healthy gateway](fixed/proxy-page-ends-call.md)
 - [A purge and an erasure of a range left the claimed entries of its queues](fixed/purge-leaves-claimed-entries.md)
+- [A purge with an erasure was evaluated again for each depth of leases](fixed/purge-repeats-for-each-lease-depth.md)
 - [A list of a ranked set during its purge reported damage](fixed/purged-set-is-reported-damaged.md)
 - [A commit that an ingress held took effect after a confirmed revocation](fixed/queued-commit-outlasts-revocation.md)
 - [A gateway missed the quick restart of its ingress, and most of the requests that it held timed out](fixed/quick-restart-hides-lost-requests.md)
@@ -541,6 +544,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A repeated creation deleted confirmed rows, after the catalog resumed from old disks](fixed/repeated-creation-deletes-rows.md)
 - [Repeating an unconfirmed deletion deleted the next database](fixed/repeated-deletion-removes-successor.md)
 - [`restore --keep-tokens` still gave a token another tenant's data after a repeated incarnation](fixed/repeated-incarnation-rebinds-foreign-token.md)
+- [Concurrent repeats of one request id with a large outcome took a node beyond `memory_mib`](fixed/repeated-outcome-exceeds-memory.md)
 - [A second long pause ended SDK calls as `overloaded`](fixed/repeated-pause-ends-sdk-calls-as-overloaded.md)
 - [A second restore deleted a complete database on an intact shard](fixed/repeated-restore-deletes-live-database.md)
 - [A repeated `restore --keep-tokens` dropped the tokens that were newer than the backup](fixed/repeated-restore-drops-tokens.md)
