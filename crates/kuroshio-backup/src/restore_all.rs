@@ -1,6 +1,6 @@
 //! Restores the databases of a backup in groups.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -39,18 +39,67 @@ impl RestoreSummary {
     }
 }
 
+/// The evidence in a description that a database is lost, provided that the catalog lists it.
+#[derive(Clone, Copy, PartialEq)]
+enum Loss {
+    NotFound {
+        next_incarnation: Option<u64>,
+    },
+    /// Only the retirement of its region leaves a shard without replicas.
+    RetiredRegion,
+}
+
+impl Loss {
+    fn build_error(self, name: &str) -> anyhow::Error {
+        match self {
+            Self::NotFound { .. } => anyhow!(
+                "the catalog lists it, but its shard does not have it; run `kuroshio db delete {name} --yes`, and restore again"
+            ),
+            Self::RetiredRegion => anyhow!(
+                "it was lost with its retired region, and its name cannot be used again; run `kuroshio restore NEW_NAME --source \
+                 {name} --home-region REGION` with the same --from"
+            ),
+        }
+    }
+}
+
 impl Restorer {
-    /// Returns those of the listed `names` whose shards have lost their databases. It does not wait for a shard without a leader.
-    async fn find_lost_names<'a>(&self, names: &[&'a str]) -> BTreeSet<&'a str> {
-        let describe_database = async |&name: &&'a str| {
+    async fn list_complete_names(&self) -> Result<HashSet<String>> {
+        let records = self.connection.list_databases().await?.into_iter();
+        Ok(records.filter(|record| record.settings.load_id.is_none()).map(|record| record.name).collect())
+    }
+
+    /// Describes each of `names` once. It does not wait for a shard without a leader.
+    async fn describe_losses<'a>(&self, names: &[&'a str]) -> BTreeMap<&'a str, Loss> {
+        let describe_loss = async |&name: &&'a str| {
             let connection = self.connection.with_name(name);
-            let result = timeout(DESCRIPTION_TIMEOUT, connection.describe_database_once()).await;
-            matches!(result, Ok(Err(RequestError::Unknown(cause))) if cause.reason == UnknownReason::DatabaseNotFound)
-                .then_some(name)
+            match timeout(DESCRIPTION_TIMEOUT, connection.describe_database_once()).await.ok()? {
+                Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::DatabaseNotFound => {
+                    Some((name, Loss::NotFound { next_incarnation: cause.incarnation }))
+                }
+                // A move can still activate the database in another region.
+                Ok(description) if description.replicas.is_empty() && description.moving_to.is_none() => {
+                    Some((name, Loss::RetiredRegion))
+                }
+                _ => None,
+            }
         };
         let results =
-            stream::iter(names).map(describe_database).buffer_unordered(MAX_CONCURRENT_DESCRIPTION_COUNT);
+            stream::iter(names).map(describe_loss).buffer_unordered(MAX_CONCURRENT_DESCRIPTION_COUNT);
         results.filter_map(std::future::ready).collect().await
+    }
+
+    /// Returns those of `names` that the catalog lists between two descriptions with the same loss. A deleted database is not
+    /// listed, and a later one of its name changes the description.
+    async fn find_losses<'a>(&self, names: &[&'a str]) -> Result<BTreeMap<&'a str, Loss>> {
+        let mut losses = self.describe_losses(names).await;
+        if !losses.is_empty() {
+            let listed_names = self.list_complete_names().await?;
+            losses.retain(|&name, _| listed_names.contains(name));
+            let later_losses = self.describe_losses(&Vec::from_iter(losses.keys().copied())).await;
+            losses.retain(|name, loss| later_losses.get(name) == Some(loss));
+        }
+        Ok(losses)
     }
 
     /// Restores every database that existed at the target, under its name, unless the cluster has a complete one of that name.
@@ -67,9 +116,7 @@ impl Restorer {
             );
         }
         self.import_invalidations().await?;
-        let records = self.connection.list_databases().await?.into_iter();
-        let existing_names: HashSet<_> =
-            records.filter(|record| record.settings.load_id.is_none()).map(|record| record.name).collect();
+        let existing_names = self.list_complete_names().await?;
         let names: BTreeSet<_> = manifest
             .chains
             .values()
@@ -128,13 +175,10 @@ impl Restorer {
         if let Some(tokens) = &self.tokens {
             import_tokens(&self.connection, &tokens.remaining_tokens, None).await?;
         }
-        let lost_names = self.find_lost_names(&skipped_names).await;
-        summary.existing_count = skipped_names.len() - lost_names.len();
-        for name in lost_names {
-            let error = anyhow!(
-                "the catalog lists it, but its shard does not have it; run `kuroshio db delete {name} --yes`, and restore again"
-            );
-            summary.record_failure(name, &error);
+        let losses = self.find_losses(&skipped_names).await?;
+        summary.existing_count = skipped_names.len() - losses.len();
+        for (name, loss) in losses {
+            summary.record_failure(name, &loss.build_error(name));
         }
         Ok(RestoreSummary { listing_error: manifest.require_all_names(self.target).err(), ..summary })
     }

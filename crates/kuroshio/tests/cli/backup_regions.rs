@@ -90,14 +90,14 @@ async fn wait_for_commits(location: &str, sequences: &HashMap<String, u64>) {
     .await;
 }
 
-fn list_pages(location: &str) -> Vec<PathBuf> {
+pub fn list_pages(location: &str) -> Vec<PathBuf> {
     let list_directory = |path| fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path());
     let paths = list_directory(location.into()).flat_map(list_directory);
     paths.filter(|path| path.to_string_lossy().contains("/snapshot-")).collect()
 }
 
 /// Replaces a page with a named pipe, which blocks its reader. The returned function serves the page.
-fn withhold_page(path: PathBuf) -> impl FnOnce() {
+pub fn withhold_page(path: PathBuf) -> impl FnOnce() {
     let content = fs::read(&path).unwrap();
     fs::remove_file(&path).unwrap();
     assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
