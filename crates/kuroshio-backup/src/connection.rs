@@ -1,16 +1,17 @@
 //! A connection to one database that outlasts the loss of a region.
 //!
 //! While a request is unanswered, or a listing lacks the catalog or a head, new connections probe the regions. A slow request is
-//! therefore sent again only if the region that serves the most of those has changed.
+//! therefore sent again only if the region that serves the most of those has changed. A follower also leaves a region whose
+//! nodes are all paused, without such a search.
 
 use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
-use futures::future::join;
+use futures::future::{join, select_ok};
 use futures::stream::FuturesOrdered;
 use futures::{StreamExt, stream};
 use kuroshio_client::{Client, ClientConfig, ConnectError, DatabaseDescription, DatabaseRecord};
@@ -33,6 +34,8 @@ const MIN_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The time for which only the preferred region is probed.
 const PROBE_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// The time without an answer after which a follower checks whether its region is paused.
+const PAUSE_CHECK_DELAY: Duration = Duration::from_millis(250);
 /// The time for which a backup waits for a description that needs the catalog.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -65,21 +68,29 @@ struct SharedState {
     /// It is preferred, so that the data stays off the links between nodes.
     home_region: watch::Sender<Option<String>>,
     selector: Option<Arc<Mutex<RegionSelector>>>,
+    /// One request at a time holds it, and compares the selected region with the others. `None` unless the client detects pauses.
+    pause_check: Option<Mutex<Arc<ConfigLister>>>,
 }
 
 struct RegionSelector {
     list_configs: Arc<ConfigLister>,
-    selected: Selection,
     /// It doubles after a search in which no region has answered in time.
     probe_timeout: Duration,
 }
 
 /// The settings whose change in the cluster file requires a new client.
-#[derive(Clone, Default, PartialEq)]
+#[derive(PartialEq)]
 struct Selection {
     gateway_urls: Vec<String>,
     token: String,
     authority_pem: Option<String>,
+}
+
+impl Selection {
+    fn from_client(client: &Client) -> Self {
+        let ClientConfig { gateway_urls, token, authority_pem, .. } = client.get_config().clone();
+        Self { gateway_urls, token, authority_pem }
+    }
 }
 
 fn build_timeout_error(name: &str, duration: Duration) -> RequestError {
@@ -194,39 +205,36 @@ async fn probe_region(
 
 impl RegionSelector {
     /// Selects the first region that reaches all that `probe` asks. Failing that, it is one that reaches the most, and if possible
-    /// the selected one.
+    /// the `selected` one.
     async fn select_region(
         &mut self,
         probe: Probe<'_>,
         preferred_region: Option<&str>,
+        selected: Option<Selection>,
     ) -> Result<ProbeResult> {
         let (mut results, probe_timeout) = (FuturesOrdered::new(), self.probe_timeout);
         for config in (self.list_configs)(preferred_region)? {
-            let ClientConfig { gateway_urls, token, authority_pem, .. } = config.clone();
             let delay = if results.is_empty() { Duration::ZERO } else { PROBE_HEDGE_DELAY };
             results.push_back(async move {
                 sleep(delay).await;
-                (
-                    Selection { gateway_urls, token, authority_pem },
-                    probe_region(config, probe, probe_timeout).await,
-                )
+                probe_region(config, probe, probe_timeout).await
             });
         }
-        let (mut best, mut first_error) = (None::<(Selection, ProbeResult)>, None);
-        while best.as_ref().is_none_or(|(_, best)| best.reach != (true, true))
-            && let Some((selection, result)) = results.next().await
+        let (mut best, mut first_error) = (None::<ProbeResult>, None);
+        while best.as_ref().is_none_or(|best| best.reach != (true, true))
+            && let Some(result) = results.next().await
         {
             match result {
                 Ok(result) => {
-                    let rank = (result.reach, selection == self.selected);
-                    if best.as_ref().is_none_or(|(_, best)| rank > (best.reach, false)) {
-                        best = Some((selection, result));
+                    let rank = (result.reach, Some(Selection::from_client(&result.client)) == selected);
+                    if best.as_ref().is_none_or(|best| rank > (best.reach, false)) {
+                        best = Some(result);
                     }
                 }
                 Err(error) => first_error = first_error.or(Some(error)),
             }
         }
-        let Some((selection, result)) = best else {
+        let Some(result) = best else {
             if first_error.as_ref().and_then(get_unknown_reason) == Some(UnknownReason::Timeout) {
                 self.probe_timeout = MAX_PROBE_TIMEOUT.min(probe_timeout * 2);
             }
@@ -234,7 +242,7 @@ impl RegionSelector {
                 first_error.unwrap_or_else(|| anyhow!("the cluster has 0 regions, expected at least 1"))
             );
         };
-        (self.selected, self.probe_timeout) = (selection, MIN_PROBE_TIMEOUT);
+        self.probe_timeout = MIN_PROBE_TIMEOUT;
         Ok(result)
     }
 }
@@ -263,11 +271,11 @@ impl Connection {
         list_configs: Arc<ConfigLister>,
     ) -> Result<Self> {
         let mut selector =
-            RegionSelector { list_configs, selected: Selection::default(), probe_timeout: MIN_PROBE_TIMEOUT };
+            RegionSelector { list_configs: list_configs.clone(), probe_timeout: MIN_PROBE_TIMEOUT };
         let start_time = Instant::now();
         let client = loop {
             match selector
-                .select_region(Probe { name, is_shared: name.is_empty() }, home_region.as_deref())
+                .select_region(Probe { name, is_shared: name.is_empty() }, home_region.as_deref(), None)
                 .await
             {
                 Ok(result) if home_region.is_none() && result.home_region.is_some() => {
@@ -281,17 +289,31 @@ impl Connection {
                 Err(error) => return Err(error),
             }
         };
+        let pause_check = client.get_config().detects_pauses.then(|| list_configs.into());
         let (client, home_region) = (watch::Sender::new(client), watch::Sender::new(home_region));
         let selector = Some(Arc::new(selector.into()));
-        let shared = SharedState { probed_name: name.into(), request_timeout, client, home_region, selector };
+        let shared = SharedState {
+            probed_name: name.into(),
+            request_timeout,
+            client,
+            home_region,
+            selector,
+            pause_check,
+        };
         Ok(Self { name: name.into(), shared: shared.into(), regions: None, stall_detector: None })
     }
 
     /// Uses only `client`.
     pub fn from_client(client: Client, name: &str, request_timeout: Duration) -> Self {
         let (client, home_region) = (watch::Sender::new(client), watch::Sender::new(None));
-        let shared =
-            SharedState { probed_name: name.into(), request_timeout, client, home_region, selector: None };
+        let shared = SharedState {
+            probed_name: name.into(),
+            request_timeout,
+            client,
+            home_region,
+            selector: None,
+            pause_check: None,
+        };
         Self { name: name.into(), shared: shared.into(), regions: None, stall_detector: None }
     }
 
@@ -312,6 +334,17 @@ impl Connection {
             result.unwrap_or_else(|_| Self { regions: None, ..self.clone() })
         };
         cell.get_or_init(open_connection).await.with_name(self.name.clone())
+    }
+
+    /// Like [`Self::route_through`], but a follower keeps this connection while the other one is slow to open. A deletion would
+    /// not wait for the probe of a paused `home_region`.
+    pub(crate) async fn route_fetch_through(self, home_region: String) -> Self {
+        if self.shared.pause_check.is_none() {
+            return self.route_through(&home_region).await;
+        }
+        let connection = self.clone();
+        let task = tokio::spawn(async move { connection.route_through(&home_region).await });
+        timeout(PROBE_HEDGE_DELAY, task).await.ok().and_then(Result::ok).unwrap_or(self)
     }
 
     /// Returns a connection whose requests `detector` observes.
@@ -350,14 +383,36 @@ impl Connection {
             let client = clients.borrow_and_update().clone();
             tokio::select! {
                 biased;
-                result = send(client) => {
+                result = send(client.clone()) => {
                     self.stall_detector.iter().for_each(|detector| detector.record_answer());
                     return result;
                 }
                 _ = clients.changed() => {}
                 _ = &mut failover => return Err(build_timeout_error(&self.name, self.shared.request_timeout)),
+                Some(()) = self.leave_paused_region(&client) => {}
             }
         }
+    }
+
+    /// Replaces `client` with that of the first other region to accept a connection, once all its nodes are paused or unreachable.
+    /// A search would take longer than a deletion waits for a follower. Returns `None` if the client does not detect pauses.
+    async fn leave_paused_region(&self, client: &Client) -> Option<()> {
+        let pause_check = self.shared.pause_check.as_ref()?;
+        sleep(PAUSE_CHECK_DELAY).await;
+        let list_configs = pause_check.lock().await;
+        let connect_to_other_region = || async {
+            let mut configs = list_configs(None)?;
+            configs.retain(|config| config.gateway_urls != client.get_config().gateway_urls);
+            ensure!(!configs.is_empty(), "the cluster has no other region");
+            Ok(select_ok(configs.into_iter().map(|config| Box::pin(Client::connect(config)))).await?.0)
+        };
+        let other_client = Box::pin(client.detect_total_pause(connect_to_other_region)).await;
+        print_notice!(
+            "no node of the region answers; continuing through {}",
+            other_client.get_config().gateway_urls.join(", ")
+        );
+        self.shared.client.send_replace(other_client);
+        Some(())
     }
 
     /// Reports that the selected region has not served this database, or the catalog. Unless a search runs or has just ended, it
@@ -369,10 +424,14 @@ impl Connection {
             let is_shared = shared.probed_name.is_empty();
             let probe =
                 Probe { name: if is_shared { &stalled_name } else { &shared.probed_name }, is_shared };
-            let (previous, home_region) = (selector.selected.clone(), shared.home_region.borrow().clone());
-            match selector.select_region(probe, home_region.as_deref()).await {
-                Ok(result) if selector.selected != previous => {
-                    print_notice!("continuing through {}", selector.selected.gateway_urls.join(", "));
+            let get_selection = || Selection::from_client(&shared.client.borrow());
+            let home_region = shared.home_region.borrow().clone();
+            match selector.select_region(probe, home_region.as_deref(), Some(get_selection())).await {
+                Ok(result) if Selection::from_client(&result.client) != get_selection() => {
+                    print_notice!(
+                        "continuing through {}",
+                        result.client.get_config().gateway_urls.join(", ")
+                    );
                     shared.client.send_replace(result.client);
                 }
                 Ok(_) => {}

@@ -108,6 +108,12 @@ impl Client {
         Database { client: self.clone(), name: name.as_ref().into(), incarnation: None }
     }
 
+    /// Returns the argument of [`Client::connect`].
+    #[doc(hidden)]
+    pub fn get_config(&self) -> &ClientConfig {
+        &self.0.config
+    }
+
     /// Returns the counters of the data operations.
     pub fn get_metrics(&self) -> ClientMetrics {
         self.0.shared.dispatcher.lock().get_metrics()

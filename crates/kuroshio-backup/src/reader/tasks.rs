@@ -102,7 +102,7 @@ impl Reader {
         let (permits, queue) = (self.fetch_permits.clone(), self.queue.clone());
         let fetch = async move {
             sleep_until(due_time).await;
-            let connection = connection.route_through(&home_region).await;
+            let connection = connection.route_fetch_through(home_region).await;
             let weight = head.position.sequence.saturating_sub(after.sequence).clamp(1, MAX_FETCH_WEIGHT);
             let _permits = permits.acquire_many(weight as u32).await?;
             // Boxed, so that a task is small until it is due.

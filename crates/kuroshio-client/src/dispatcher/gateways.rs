@@ -160,6 +160,11 @@ impl Dispatcher {
         gateway.is_input_unary = false;
     }
 
+    /// Returns the input that [`Self::record_input`] has counted for the current streams.
+    pub(crate) fn count_input_bytes(&self) -> u64 {
+        self.gateways.iter().map(|gateway| gateway.total_input_bytes).sum()
+    }
+
     /// Records the end of a unary call to gateway `index`. An HTTP/2 proxy can pass it to another node than the stream.
     pub(crate) fn record_unary_reply(&mut self, index: usize) {
         self.gateways[index].is_input_unary = true;

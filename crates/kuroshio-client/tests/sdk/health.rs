@@ -237,3 +237,21 @@ async fn call_leaves_a_paused_gateway_before_the_silence_timeout() {
     attempt.send_commit(1);
     assert_eq!(call.await.unwrap(), CommitOutcome::Committed(build_commit(1)));
 }
+
+#[tokio::test]
+async fn total_pause_is_detected_once_no_gateway_answers() {
+    let cluster = MockCluster::start(2, None);
+    let client = cluster.connect_client(|_| {}).await;
+    cluster
+        .readiness
+        .iter()
+        .for_each(|readiness| readiness.delay_ms.store(NEVER.as_millis() as u64, Ordering::SeqCst));
+    let probe_count = AtomicUsize::new(0);
+    let probe_others = || async {
+        match probe_count.fetch_add(1, Ordering::SeqCst) {
+            0 => Err(()),
+            index => Ok(index),
+        }
+    };
+    assert_eq!(client.detect_total_pause(probe_others).await, 1);
+}

@@ -250,3 +250,19 @@ async fn both_commands_leave_the_region_that_they_use_when_it_is_cut_off() {
         format!("restore --all --from {location} --keep-tokens --home-region {other_region} --survive zone");
     assert_eq!(run_json_command(&new_cluster, &restore).await["restored_count"], 2);
 }
+
+#[tokio::test]
+async fn follower_leaves_a_paused_region_without_a_search() {
+    let cluster = start_regions().await;
+    let location = build_path(&cluster, "backup");
+    run_json_command(&cluster, &format!("db create game --home-region {REGION} --survive region")).await;
+    let mut follower =
+        build_command(&cluster, &format!("backup --all --to {location} --follow --json")).spawn().unwrap();
+    wait_for_lines(&mut follower.stdout, r#""database_count":1"#, 1).await;
+    cluster.signal_node(&cluster.file.nodes[0].name, Signal::STOP);
+    wait_for_lines(&mut follower.stderr, "no node of the region answers", 1).await;
+    let client = cluster.connect_client(&cluster.file.regions[1]).await;
+    wait_for_commits(&location, &push_to_databases(&client, &["game".into()]).await).await;
+    cluster.signal_node(&cluster.file.nodes[0].name, Signal::CONT);
+    stop_follower(follower).await;
+}
