@@ -304,12 +304,12 @@ impl Backup {
     /// Returns [`Batch::current_at`], unless a part of the batch has become void. If it `is_last` of an extension, even an idle
     /// pass over all databases gets a feed object: its time is reported, and an overlapping run can overwrite every other file.
     async fn store_batch(&mut self, batch: Batch, is_last: bool) -> Result<Option<Instant>> {
-        let current_at = self.store_records(batch, is_last).await?;
-        for (id, identity) in self.queue.identities.borrow().iter() {
+        for (id, identity) in &batch.identities {
             if let Some(chain) = self.manifest.chains.get_mut(id) {
                 chain.adopt_identity(*identity);
             }
         }
+        let current_at = self.store_records(batch, is_last).await?;
         current_at.inspect(|&time| self.queue.confirm_storage(time));
         Ok(current_at)
     }

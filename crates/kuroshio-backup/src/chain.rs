@@ -108,6 +108,9 @@ pub struct Chain {
     /// `absent_at_ms` can be later.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) creation_time_ms: Option<u64>,
+    /// An identity whose position follows `last_point`.
+    #[serde(skip)]
+    pending_identity: Option<ListedIdentity>,
     /// The settings before the first of `settings_changes`.
     settings: SourceSettings,
     #[serde(default)]
@@ -162,7 +165,7 @@ pub(crate) struct BackdatedEvent {
 }
 
 /// What a listing shows of the database whose feed ends at `position`.
-#[derive(Clone, Copy)]
+#[derive(Debug, Clone, Copy)]
 pub(crate) struct ListedIdentity {
     pub position: FeedPosition,
     pub creation_time_ms: u64,
@@ -192,6 +195,7 @@ impl Chain {
             absent_at_ms,
             unique_id,
             creation_time_ms: None,
+            pending_identity: None,
             settings,
             settings_changes: Vec::new(),
             start_sequence: position.sequence,
@@ -216,12 +220,25 @@ impl Chain {
         FeedPosition { sequence, history_id: HistoryId { time_ms, epoch_id: self.last_epoch_id } }
     }
 
-    /// Stores `identity` if the chain ends with the last commit of that database. Every database has had sequence number 0.
+    /// Returns whether the chain has neither the id nor the creation time of its source.
+    pub(crate) fn lacks_identity(&self) -> bool {
+        self.unique_id.is_none() && self.creation_time_ms.is_none()
+    }
+
+    /// Stores `identity` if the chain ends with the listed commit of that database, or once [`Self::add_events`] appends it.
     pub(crate) fn adopt_identity(&mut self, identity: ListedIdentity) {
-        let ListedIdentity { position, creation_time_ms, unique_id } = identity;
-        if position == self.get_last_position() && position.sequence > 0 && position.history_id.time_ms > 0 {
-            self.creation_time_ms = Some(creation_time_ms);
-            self.unique_id = self.unique_id.or(unique_id);
+        self.pending_identity = Some(identity);
+        self.confirm_identity(self.get_last_position());
+    }
+
+    /// Stores `pending_identity` if it has the `position` of this chain. Every database has had sequence number 0.
+    fn confirm_identity(&mut self, position: FeedPosition) {
+        if let Some(identity) = self.pending_identity.take_if(|identity| identity.position == position)
+            && position.sequence > 0
+            && position.history_id.time_ms > 0
+            && self.lacks_identity()
+        {
+            (self.creation_time_ms, self.unique_id) = (Some(identity.creation_time_ms), identity.unique_id);
         }
     }
 
@@ -241,6 +258,7 @@ impl Chain {
                 .push(BackdatedEvent { sequence: events[0].versionstamp.sequence, times_ms });
         }
         (self.last_point, self.last_epoch_id) = (position.into(), position.history_id.epoch_id);
+        events.iter().for_each(|event| self.confirm_identity(event.get_position()));
         self.set_time_bound(min_next_time_ms);
         self.feed_horizon_ms =
             events.iter().map(compute_event_horizon_ms).fold(self.feed_horizon_ms, u64::max);
@@ -321,15 +339,55 @@ impl Chain {
 #[cfg(test)]
 mod tests {
     use kuroshio_grpc::v1::DatabaseHead;
+    use kuroshio_proto::Versionstamp;
 
     use super::*;
 
-    #[test]
-    fn identity_is_adopted_only_from_the_database_with_the_last_commit() {
+    /// The sequence number, commit time and epoch of a position.
+    type PositionFields = (u64, u64, u16);
+
+    /// Returns whether a chain that ends at `stored`, and then gets `appended`, adopts the identity at `listed`.
+    fn is_identity_adopted(
+        stored: PositionFields,
+        listed: PositionFields,
+        appended: &[PositionFields],
+    ) -> bool {
         let build_position = |(sequence, time_ms, epoch_id)| FeedPosition {
             sequence,
             history_id: HistoryId { time_ms, epoch_id },
         };
+        let start = ChainStart {
+            name: "game".into(),
+            settings: SourceSettings::from_head(DatabaseHead::default()).1,
+            position: build_position(stored),
+            leading_time_ms: None,
+            absent_at_ms: 0,
+            unique_id: None,
+        };
+        let mut chain = Chain::new(ChainId::SOLE, 0, start);
+        chain.adopt_identity(ListedIdentity {
+            position: build_position(listed),
+            creation_time_ms: 50,
+            unique_id: Some(9),
+        });
+        let events = Vec::from_iter(appended.iter().map(|&(sequence, time_ms, term)| FeedEvent {
+            versionstamp: Versionstamp { sequence, term },
+            time_ms,
+            changes: Vec::new(),
+        }));
+        for page in events.chunks(2) {
+            chain.add_events(0, page, 0).unwrap();
+        }
+        let is_adopted = !chain.lacks_identity();
+        assert_eq!(
+            (chain.creation_time_ms, chain.unique_id),
+            (is_adopted.then_some(50), is_adopted.then_some(9))
+        );
+        is_adopted
+    }
+
+    #[test]
+    fn identity_is_adopted_only_from_the_database_with_the_last_commit() {
         for (stored, listed, is_adopted) in [
             ((3, 100, 7), (3, 100, 7), true),
             ((3, 100, 7), (3, 101, 7), false),
@@ -338,24 +396,29 @@ mod tests {
             ((3, 0, 0), (3, 0, 0), false),
             ((0, 100, 7), (0, 100, 7), false),
         ] {
-            let start = ChainStart {
-                name: "game".into(),
-                settings: SourceSettings::from_head(DatabaseHead::default()).1,
-                position: build_position(stored),
-                leading_time_ms: None,
-                absent_at_ms: 0,
-                unique_id: None,
-            };
-            let mut chain = Chain::new(ChainId::SOLE, 0, start);
-            chain.adopt_identity(ListedIdentity {
-                position: build_position(listed),
-                creation_time_ms: 50,
-                unique_id: Some(9),
-            });
             assert_eq!(
-                (chain.creation_time_ms, chain.unique_id),
-                (is_adopted.then_some(50), is_adopted.then_some(9)),
+                is_identity_adopted(stored, listed, &[]),
+                is_adopted,
                 "stored is {stored:?}, listed is {listed:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn identity_is_adopted_if_a_page_continues_after_the_listed_commit() {
+        let appended = [(4, 110, 7), (5, 110, 7), (6, 120, 7), (7, 120, 7)];
+        for (listed, is_adopted) in [
+            ((4, 110, 7), true),
+            ((6, 120, 7), true),
+            ((6, 110, 7), false),
+            ((6, 120, 8), false),
+            ((2, 100, 7), false),
+            ((8, 120, 7), false),
+        ] {
+            assert_eq!(
+                is_identity_adopted((3, 100, 7), listed, &appended),
+                is_adopted,
+                "listed is {listed:?}"
             );
         }
     }

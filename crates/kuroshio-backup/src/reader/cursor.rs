@@ -48,7 +48,7 @@ pub(super) struct Cursor {
     pub absent_at_ms: u64,
     /// That of the database of `head`.
     pub identity: Option<ListedIdentity>,
-    /// Whether the cursor continues a stored chain that lacks both the id and the creation time of its source.
+    /// Whether the cursor continues a stored chain that may lack the identity of its source, and has not queued one.
     pub lacks_identity: bool,
     /// The start of the last complete listing that lacked the database. For a cursor of another process's records, it is
     /// set only by an [`ExtensionListing`](super::overlap::ExtensionListing).
@@ -83,7 +83,7 @@ impl Cursor {
         Some(Self {
             settings: Some(chain.get_settings(None).clone()),
             absent_at_ms: chain.absent_at_ms,
-            lacks_identity: chain.unique_id.is_none() && chain.creation_time_ms.is_none(),
+            lacks_identity: chain.lacks_identity(),
             chain: (chain.state == ChainState::Open)
                 .then(|| OpenChain::new(chain.id, chain.get_last_position())),
             foreign_scan: (chain.state == ChainState::Scanning).then_some(chain.id),

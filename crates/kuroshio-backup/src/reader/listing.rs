@@ -271,6 +271,12 @@ impl Reader {
         });
         let had_head = cursor.head.is_some();
         cursor.identity = identity;
+        if let (Some(chain), Some(identity)) = (&cursor.chain, identity)
+            && identity.position.sequence > 0
+            && std::mem::take(&mut cursor.lacks_identity)
+        {
+            self.queue.send_identity(chain.id, identity);
+        }
         (cursor.listed_at, cursor.head) = (Some(listed_at), head.filter(|_| !is_incomplete));
         let Some(head) = cursor.head else {
             // A fetch from a shard without a leader would keep its permits.

@@ -33,7 +33,7 @@ use self::overlap::{ExtensionListing, FIRST_FOREIGN_SCAN_TIMEOUT};
 pub(crate) use self::queue::{Batch, PassTimes, RecordQueue};
 use self::queue::{Command, QueueSender};
 use self::tasks::{FETCH_PERMIT_COUNT, MAX_SCAN_COUNT, TaskOutput};
-use crate::chain::{ChainId, ListedIdentity};
+use crate::chain::ChainId;
 use crate::deletion::Deletion;
 use crate::object::ObjectDirectory;
 use crate::record::{Progress, Record};
@@ -83,8 +83,6 @@ pub(crate) struct Reader {
     /// Whether the last extension is repeated, to add the databases that it has omitted.
     is_extension_repeated: bool,
     extension_listing: watch::Sender<Option<ExtensionListing>>,
-    /// See [`RecordQueue::identities`].
-    identities: watch::Sender<Vec<(ChainId, ListedIdentity)>>,
     /// The names of the latest complete listing, up to the first one from `last_extension_start` on. Each has its incarnation if
     /// a leader has confirmed that. Unlike `cursors`, it is independent of other processes.
     listed_incarnations: HashMap<Arc<str>, Option<u64>>,
@@ -145,7 +143,6 @@ impl Reader {
             last_extension_start: None,
             is_extension_repeated: false,
             extension_listing: watch::Sender::new(None),
-            identities: watch::Sender::default(),
             listed_incarnations: HashMap::new(),
             omission_time_ms: None,
             covered_at: None,
@@ -176,7 +173,7 @@ impl Reader {
         self.queue.send_record(Record::Settings(ChainId::SOLE, settings.clone().into()), None);
         self.queue.send_record(Record::Events { chain: ChainId::SOLE, events, min_next_time_ms: 0 }, None);
         let chain = Some(OpenChain::new(ChainId::SOLE, position));
-        let cursor = Cursor { settings: Some(settings), chain, ..Cursor::default() };
+        let cursor = Cursor { settings: Some(settings), chain, lacks_identity: true, ..Cursor::default() };
         self.cursors.insert(self.connection.get_name().into(), cursor);
     }
 
@@ -185,8 +182,7 @@ impl Reader {
         let max_batch_bytes = if self.is_sole() { FEED_PAGE_BYTES } else { ALL_DATABASES_BATCH_BYTES };
         let (commands, mut command_receiver) = mpsc::unbounded_channel();
         let batches = self.receiver.take().expect("a reader is spawned once");
-        let (extension_listing, identities) =
-            (self.extension_listing.subscribe(), self.identities.subscribe());
+        let extension_listing = self.extension_listing.subscribe();
         let run_passes = async move {
             loop {
                 if let Err(error) = self.handle_next_event(&mut command_receiver).await {
@@ -203,7 +199,6 @@ impl Reader {
             filters: Default::default(),
             filter_count: 0,
             extension_listing,
-            identities,
             reader_task,
         }
     }
@@ -316,9 +311,6 @@ impl Reader {
         }
         progress.min_next_time_ms = min_next_time_ms.unwrap_or(0);
         let pass = PassTimes { listed_at: self.listed_at, covered_at: self.covered_at };
-        let identities = (self.cursors.values().filter(|cursor| cursor.lacks_identity))
-            .filter_map(|cursor| Some((cursor.chain.as_ref()?.id, cursor.identity?)));
-        self.identities.send_replace(identities.collect());
         self.queue.send_progress(Record::Progress(progress), pass, current_at);
     }
 }

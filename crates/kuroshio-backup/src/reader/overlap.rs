@@ -287,7 +287,6 @@ mod tests {
             filters: Default::default(),
             filter_count: 0,
             extension_listing: watch::channel(listing).1,
-            identities: watch::channel(Vec::new()).1,
             reader_task: JoinSet::new(),
         };
         let mut batch = Batch::default();

@@ -33,6 +33,8 @@ pub(crate) struct Batch {
     pub current_at: Option<Instant>,
     /// Those of the first [`Record::Progress`].
     pub first_pass: Option<PassTimes>,
+    /// Those for the stored chains that lack one. No record has them. Each precedes the events up to its position.
+    pub identities: Vec<(ChainId, ListedIdentity)>,
     memory: Option<OwnedSemaphorePermit>,
     /// The [`QueueSender::replacement_count`] when it was sent.
     replacement_count: usize,
@@ -69,10 +71,17 @@ impl QueueSender {
         // The receiver is dropped only together with the reader.
         _ = self.batches.send(Batch {
             records: vec![record],
-            current_at: None,
-            first_pass: None,
             memory,
             replacement_count: self.replacement_count,
+            ..Batch::default()
+        });
+    }
+
+    pub fn send_identity(&self, chain: ChainId, identity: ListedIdentity) {
+        _ = self.batches.send(Batch {
+            identities: vec![(chain, identity)],
+            replacement_count: self.replacement_count,
+            ..Batch::default()
         });
     }
 
@@ -83,6 +92,7 @@ impl QueueSender {
                 records: vec![record],
                 current_at,
                 first_pass: Some(pass),
+                identities: Vec::new(),
                 memory: Some(memory),
                 replacement_count: self.replacement_count,
             });
@@ -102,8 +112,6 @@ pub(crate) struct RecordQueue {
     /// It includes the removed ones.
     pub(super) filter_count: usize,
     pub(super) extension_listing: watch::Receiver<Option<ExtensionListing>>,
-    /// Those of the latest pass, for the stored chains that lack one. No record has them.
-    pub identities: watch::Receiver<Vec<(ChainId, ListedIdentity)>>,
     /// Dropping the set aborts the reader.
     pub(super) reader_task: JoinSet<anyhow::Error>,
 }
@@ -142,9 +150,10 @@ impl RecordQueue {
             let Some(mut next) = next else { break };
             self.filters.drain(..self.filters.len() - (self.filter_count - next.replacement_count));
             self.filters.iter_mut().for_each(|filter| filter.filter_batch(&mut next));
-            let Batch { records, current_at, first_pass, memory, .. } = next;
+            let Batch { records, current_at, first_pass, identities, memory, .. } = next;
             has_ended_pass |= matches!(records[..], [Record::Progress(_)]);
             batch.records.extend(records);
+            batch.identities.extend(identities);
             batch.current_at = current_at.or(batch.current_at);
             batch.first_pass = batch.first_pass.or(first_pass);
             match (&mut batch.memory, memory) {
