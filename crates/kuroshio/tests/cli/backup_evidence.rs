@@ -385,11 +385,22 @@ async fn damage_after_a_time_does_not_prevent_its_restore() {
     }
     let restore = format!("restore copy --from {location}");
     assert_failure(&run_command(&cluster, &format!("{restore} --source quiet")).await, "is missing");
-    earlier_paths.iter().for_each(|path| fs::remove_file(path).unwrap());
-    let output = run_command(&cluster, &format!("{restore} {flags}")).await;
-    let error_text = String::from_utf8_lossy(&output.stderr);
-    let names_path = |path: &PathBuf| error_text.contains(&format!("{} is missing", get_file_name(path)));
-    assert!(!output.status.success() && earlier_paths.iter().any(names_path), "{error_text}");
+    // Only the loss of an object without a commit can leave the exact state.
+    let (mut failure_count, moved_path) = (0, build_path(&cluster, "object"));
+    for (index, path) in earlier_paths.iter().enumerate() {
+        fs::rename(path, &moved_path).unwrap();
+        let name = format!("copy-{index}");
+        let output = run_command(&cluster, &format!("restore {name} --from {location} {flags}")).await;
+        if output.status.success() {
+            assert_equal_states(&read_state(&client.get_database(&name)).await, &state);
+        } else {
+            assert_failure(&output, &format!("{} is missing", get_file_name(path)));
+            assert_failure(&run_command(&cluster, &format!("db show {name}")).await, "does not exist");
+            failure_count += 1;
+        }
+        fs::rename(&moved_path, path).unwrap();
+    }
+    assert!(failure_count > 0, "no restore needs one of {earlier_paths:?}");
     assert_failure(&run_command(&cluster, "db show copy").await, "does not exist");
 }
 
