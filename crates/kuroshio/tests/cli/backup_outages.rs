@@ -17,7 +17,9 @@ use crate::backup_all::{can_read, issue_token};
 use crate::backup_locations::{
     convert_to_format_version_1, is_trimmed, push_value, restore_copy, start_follower, stop_follower,
 };
-use crate::common::{TestCluster, assert_failure, reserve_base_port, send_signal, wait_until};
+use crate::common::{
+    TestCluster, assert_failure, reserve_base_port, resolve_repository_path, send_signal, wait_until,
+};
 use crate::model::*;
 use crate::program::*;
 
@@ -45,6 +47,8 @@ struct Bucket {
     /// The next request whose path contains this text starts an outage of this duration, with 404 replies that have no body.
     empty_outage_trigger: Option<(&'static str, Duration)>,
     empty_outage_end: Option<Instant>,
+    /// The next requests for `manifest.json` that get a 404 without a body.
+    hidden_manifest_request_count: usize,
     /// The delay of each `PUT` whose path contains this text.
     write_delay: Option<(&'static str, Duration)>,
 }
@@ -63,6 +67,10 @@ impl Bucket {
             self.empty_outage_end = Some(now + duration);
         }
         if self.empty_outage_end >= Some(now) {
+            return Some((404, Bytes::new()));
+        }
+        if path.ends_with("/manifest.json") && self.hidden_manifest_request_count > 0 {
+            self.hidden_manifest_request_count -= 1;
             return Some((404, Bytes::new()));
         }
         let attempt_count = self.attempt_counts.entry((method.clone(), path.into())).or_default();
@@ -306,6 +314,23 @@ async fn empty_404_for_the_manifest_does_not_replace_a_backup_of_format_version_
             run_s3_command(format!("restore copy-{index} --from {LOCATION} --sequence 0 --json")).await;
         assert_eq!(parse_lines(&output, 0)[0]["source_sequence"], 0);
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the manifest of format version 1 was replaced")]
+async fn three_separate_empty_404_replies_do_not_replace_a_backup_of_format_version_1() {
+    let (cluster, store) = tokio::join!(start_cluster(), MockStore::start_server());
+    let manifest_path = "/backups/game/manifest.json";
+    let fixture_path = resolve_repository_path("crates/kuroshio/tests/fixtures/backup-v1/manifest.json");
+    let manifest = Bytes::from(std::fs::read(fixture_path).unwrap());
+    {
+        let mut bucket = store.bucket.lock().unwrap();
+        bucket.objects.insert(manifest_path.into(), manifest.clone());
+        bucket.hidden_manifest_request_count = 3;
+    }
+    wait_for_output(store.spawn_command(&cluster, &format!("backup --all --to {LOCATION}"))).await;
+    let stored_manifest = store.bucket.lock().unwrap().objects[manifest_path].clone();
+    assert!(stored_manifest == manifest, "the manifest of format version 1 was replaced");
 }
 
 #[tokio::test]
