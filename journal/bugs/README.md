@@ -21,6 +21,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [An erasure by `3fea47d4` drops a pop's destination, so a later erasure leaves the entry](open/earlier-leader-drops-pop-destination.md)
 - [Copies and backups that earlier releases made of their own restores have wrong request records](open/earlier-releases-leave-wrong-records.md)
 - [A cluster that an earlier release configured with a round-trip time of 2,000 ms or more can fail to create and move databases](open/earlier-rtt-stops-catalog.md)
+- [Three separate empty 404 replies make `backup` replace a backup of format version 1](open/empty-404-replies-replace-earlier-backup.md)
 - [With a wrong clock, a delayed commit under a UUIDv7 applies in the next database of its name](open/fast-uuid-reaches-successor.md)
 - [Former voters on machine images serve their old state](open/former-voters-on-images-serve.md)
 - [A node ends if a full disk fails an fsync](open/full-disk-fails-fsync.md)
@@ -112,6 +113,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [On Bun, an unavailable database or idle feed iterators delayed all other calls](fixed/bun-outage-blocks-other-databases.md)
 - [A burst of single calls beyond a gateway's memory share was refused](fixed/burst-beyond-gateway-memory.md)
 - [Half of a burst timed out while its link was idle](fixed/burst-times-out-on-idle-link.md)
+- [An extension of one busy database stored no identity](fixed/busy-extension-adopts-no-identity.md)
 - [A gateway alternated between two ingresses that were cut off from their region](fixed/bypassed-ingresses-alternate.md)
 - [A byte-order mark or CRLF in a node's files broke its start, its certificate or `cluster confirm`](fixed/byte-order-mark-in-node-files.md)
 - [The cache recipe served a value for 5 s after its TTL had ended](fixed/cache-recipe-serves-expired-value.md)
@@ -252,6 +254,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A followed backup of a moving database stopped during an outage of the catalog](fixed/follow-stops-without-catalog.md)
 - [`backup --all` did not end while a follower added new, active databases to its location](fixed/follower-keeps-backup-running.md)
 - [After a rotation of the admin token, `backup --all --follow` ran on and stored no commit](fixed/follower-keeps-retired-token.md)
+- [A follower stayed in a paused region for longer than a deletion waits](fixed/follower-stays-in-paused-region.md)
 - [Below cluster version 8, a false step of both followers lengthened a lock](fixed/followers-step-lengthens-lock-before-finalization.md)
 - [`force-recovery` reported success, but the survivor of two voters waited for an absent learner](fixed/force-recovery-ignores-absent-learner.md)
 - [The snapshot that replaced a withheld backlog erased an intact voter and filled its disk](fixed/forced-snapshot-fills-low-disk.md)
@@ -569,7 +572,9 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [After one death, a restarted voter of five stayed a learner, and its node was not ready](fixed/restarted-node-stays-learner.md)
 - [A replaced machine that started again confirmed a revocation for its paused successor](fixed/restarted-replaced-machine-confirms-revocation.md)
 - [`restore --all` succeeded from a backup without a pass](fixed/restore-all-accepts-unstarted-backup.md)
+- [`restore --all` reported a database that was deleted during the run as lost](fixed/restore-all-reports-deleted-database.md)
 - [`restore --all` counted a database that its shard had lost as existing](fixed/restore-all-skips-lost-database.md)
+- [`restore --all` counted a database of a retired region as existing](fixed/restore-all-skips-retired-database.md)
 - [A restore damaged a ranked set that had a score from sequence number 10^18](fixed/restore-damages-rank-order.md)
 - [The end of a restore undid an acknowledged `db update`](fixed/restore-discards-settings-update.md)
 - [After one commit under fast clocks, backups could not be restored, and a restore under that name refused every UUIDv7](fixed/restore-fails-after-corrected-clocks.md)

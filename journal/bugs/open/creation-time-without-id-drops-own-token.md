@@ -5,7 +5,7 @@
 - **First case.** `backup --all --follow` of `3fea47d4` has listed the databases between the creation on the shard and its confirmation in the catalog. It then stores the time of that listing instead of the creation time.
   That was 1 of 18 creations at the default interval. The backup has nothing else that the tombstone also has, so it is equal to that of a concurrent history which created the name a moment later.
 - **Second case.** A lost shard or corrected clocks have changed the creation time, and the chain has no id: the database is not the first of its name, an earlier release has written the chain or the manifest, or the chain is only in the log.
-- **Fixed part.** An extension by this release stores the listed creation time and id in a chain that has neither, if the chain ends at the listed position: the same sequence number, commit time and epoch.
+- **Fixed part.** An extension by this release stores the listed creation time and id in a chain that has neither, if the chain has the commit at the listed position: the same sequence number, commit time and epoch.
   That is a proof, so no other tenant's token passes. It costs up to 60 bytes of the manifest per chain, which an earlier release removes. Both cases remain only if no such extension has followed the database's first commit
   and preceded the deletion or the loss, and the second also for a later database of a name. `token_is_kept_after_an_extension_of_a_chain_with_the_time_of_a_listing` and
   `identity_is_adopted_only_from_the_database_with_the_last_commit` test it.
