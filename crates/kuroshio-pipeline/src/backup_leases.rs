@@ -2,16 +2,20 @@
 //!
 //! Each listing of a backup renews its leases. A deletion first closes a leased database, which then refuses new bundles, so that
 //! its head stops changing. The state is in the leader's memory. So after a change of the leader or a move, every deletion waits
-//! until each backup has had the time to renew its leases.
+//! until each backup has had the time to renew its leases. Only a confirmed closure is also in the descriptor (`database::closures`).
 
 use foldhash::HashMap;
 use kuroshio_proto::transfer::Partition;
 use kuroshio_proto::{BackupPass, DatabaseId};
 
+use crate::format::descriptor::Header;
+
 /// It outlasts one failed listing.
 const LEASE_US: u64 = 10_000_000;
 /// The time after a `Close` within which its deletion arrives. The database then takes bundles again.
 const CLOSURE_US: u64 = 5_000_000;
+/// The age of a stored closure from which a new leader ignores it. It covers an election or a restart of the voters.
+const MAX_STORED_CLOSURE_AGE_MS: u64 = 60_000;
 /// The time within which a backup lists its databases again, at an interval of 4 s.
 const RENEWAL_US: u64 = 5_000_000;
 /// A further backup gets no lease on the database.
@@ -48,6 +52,8 @@ pub(crate) struct BackupLeases {
     partitions: HashMap<u64, PartitionLease>,
     /// The time at which each closed database opens again.
     closures: HashMap<DatabaseId, u64>,
+    /// The same for the closures that an earlier leader has stored.
+    stored_closure_end_us: u64,
     /// The time until which a backup may only have a lease at an earlier leader.
     complete_at_us: u64,
     /// The same for each database that has moved, and for the leader of its other shard.
@@ -59,6 +65,7 @@ impl BackupLeases {
     /// Records that this leader has replaced another at `now_us`.
     pub fn record_leader_change(&mut self, now_us: u64) {
         self.complete_at_us = now_us + RENEWAL_US;
+        self.stored_closure_end_us = now_us + CLOSURE_US;
     }
 
     /// Records that `database` is arriving or departing.
@@ -139,10 +146,23 @@ impl BackupLeases {
                     && lease.partition.contains_name(name)
                     && leases.iter().all(|lease| lease.backup_id != backup_id)
             });
-        if is_unlisted || live_leases.peek().is_some() {
-            self.closures.insert(database, now_us + CLOSURE_US);
+        let is_leased = is_unlisted || live_leases.peek().is_some();
+        let is_stored = !is_unlisted && live_leases.all(|lease| lease.has_stored_sequence(last_sequence));
+        if is_leased {
+            self.renew_closure(database, now_us);
         }
-        !is_unlisted && live_leases.all(|lease| lease.has_stored_sequence(last_sequence))
+        is_stored
+    }
+
+    pub fn renew_closure(&mut self, database: DatabaseId, now_us: u64) {
+        self.closures.insert(database, now_us + CLOSURE_US);
+    }
+
+    /// Continues the closure in the descriptor `header` of `database`, unless it is too old at the quorum time `now_ms`.
+    pub fn restore_closure(&mut self, database: DatabaseId, header: &Header, now_ms: u64) {
+        if header.closure_time_ms.is_some_and(|time_ms| now_ms < time_ms + MAX_STORED_CLOSURE_AGE_MS) {
+            self.closures.entry(database).or_insert(self.stored_closure_end_us);
+        }
     }
 
     pub fn is_closed(&self, database: DatabaseId, now_us: u64) -> bool {

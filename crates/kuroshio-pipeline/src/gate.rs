@@ -15,8 +15,8 @@ use bytes::Bytes;
 use kuroshio_budget::{Reservation, ShareCharge, TokenCharge};
 use kuroshio_proto::{
     Authentication, BackupPass, ChangesRequest, DatabaseId, FeedPosition, FencedRoute, Forwarding, NodeId,
-    OperationResult, OrderedSlab, ReadRequest, ReplyAddress, RequestId, SecretId, ShardId, ShardReply,
-    Shortage, StateEvidence, Unknown, UnknownReason, codec,
+    OperationResult, OrderedSlab, ReadRequest, ReplyAddress, RequestId, Response, SecretId, ShardId,
+    ShardReply, Shortage, StateEvidence, Unknown, UnknownReason, codec,
 };
 
 /// The right to send one reply.
@@ -244,11 +244,10 @@ impl Gate {
     }
 
     pub fn hold_head_request(&mut self, database: DatabaseId, waiter: Waiter, request: HeadRequest) {
-        let kind = QueryKind::Heads {
-            request: request.into(),
-            start_time_ms: 0,
-            spare_barrier_count: MAX_SPARE_BARRIER_COUNT,
-        };
+        // A `Close` needs no start time, and its timeout must also cover a commit.
+        let spare_barrier_count =
+            if let HeadRequest::List(..) = request { MAX_SPARE_BARRIER_COUNT } else { 0 };
+        let kind = QueryKind::Heads { request: request.into(), start_time_ms: 0, spare_barrier_count };
         self.hold_query(database, Query { waiter, kind, cost_bytes: 0, is_confirmed: false });
     }
 
@@ -289,6 +288,10 @@ pub(crate) fn encode_full_queue(message: String) -> Bytes {
     encode_result(&Err(Unknown::new(UnknownReason::Overloaded, message)
         .mark_shortage(Shortage::Queue)
         .into()))
+}
+
+pub(crate) fn encode_closure(is_stored: bool) -> Bytes {
+    encode_result(&Ok(Response::Closure { is_stored }))
 }
 
 pub(crate) fn encode_database_not_found() -> Bytes {

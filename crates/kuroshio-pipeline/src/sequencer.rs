@@ -28,7 +28,7 @@ use crate::evaluator::Work;
 use crate::format::descriptor::{DatabaseState, Header};
 use crate::format::entry::BatchKind;
 use crate::format::row_bounds::RowBounds;
-use crate::gate::Query;
+use crate::gate::{Query, Waiter};
 use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, TrimPlan};
 use crate::quorum_time::BatchTime;
 use crate::record_limit::RecordUsage;
@@ -47,13 +47,15 @@ pub(crate) enum Input {
     Control(Box<(u64, Option<DatabaseSettings>, Query)>),
     /// A step of a serving database, with the generation of the move.
     Move(u64, Box<MoveStep>),
+    /// A `Close` whose backups have stored this sequence number.
+    Closure(u64, Waiter),
 }
 
 impl Input {
     /// Returns whether a batch that already has bundles may take this input.
     fn can_follow_bundles(&self, header: &Header) -> bool {
         match self {
-            Self::Request(_) | Self::Expiry(..) => true,
+            Self::Request(_) | Self::Expiry(..) | Self::Closure(..) => true,
             Self::Control(control) => lifecycle::is_revision_obsolete(header, control.0),
             Self::Move(..) => false,
             // These horizons were computed earlier, and may exclude an id of this batch.
@@ -92,6 +94,8 @@ pub(crate) enum GatedOutput {
     Expired(RequestIndex),
     Status(Query),
     RepeatedRead(Query),
+    /// See [`Input::Closure`].
+    Closure(u64, Waiter),
 }
 
 /// The reason that a request takes no sequence number and leaves no record.
@@ -369,6 +373,13 @@ impl Sequencer {
             }
             Input::Control(control) => self.sequence_control(control, cut),
             Input::Move(generation, step) => self.sequence_move_step(generation, &step, cut),
+            Input::Closure(sequence, waiter) => {
+                if self.header.sequence == sequence {
+                    self.header.closure_time_ms = Some(time.clock_ms);
+                }
+                cut.batch.outputs.push(GatedOutput::Closure(sequence, waiter));
+                CutStep::Continue
+            }
         }
     }
 

@@ -755,6 +755,7 @@ impl Database {
                     self.answer_query(query, reply, context);
                 }
                 GatedOutput::RepeatedRead(query) => self.queue_query(query),
+                GatedOutput::Closure(sequence, waiter) => self.confirm_closure(sequence, waiter, context),
             }
         }
         self.wake_long_polls(context);

@@ -6,6 +6,7 @@
 mod admission;
 mod backlog;
 mod batches;
+mod closures;
 mod deferred_lookups;
 mod expansion;
 mod fetches;
@@ -303,6 +304,11 @@ impl Database {
                 }
                 self.load_state = LoadState::Loaded;
                 self.start_stages(&descriptor.header);
+                context.backup_leases.restore_closure(
+                    self.id,
+                    &descriptor.header,
+                    context.quorum_time.estimate_ms,
+                );
                 self.evaluated = descriptor.clone();
                 self.committed = descriptor.clone();
                 self.applied = descriptor;

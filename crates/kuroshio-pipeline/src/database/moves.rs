@@ -30,7 +30,7 @@ use crate::context::Context;
 use crate::export::{ChunkRead, decode_export_history, validate_chunk};
 use crate::format::descriptor::{Contents, DatabaseState, Descriptor, Header};
 use crate::format::entry::{BatchKind, DatabasePosition};
-use crate::gate::{Query, QueryKind, Waiter, encode_result, encode_unknown};
+use crate::gate::{Query, QueryKind, Waiter, encode_closure, encode_result, encode_unknown};
 use crate::job::Task;
 use crate::maintenance::Floors;
 use crate::resolved_batch::ResolvedBatch;
@@ -351,6 +351,7 @@ impl Database {
                 Input::Expiry(_, reads) => queries.extend(reads),
                 Input::ExpiredLookup(_, query) => queries.push(*query),
                 Input::Control(control) => queries.push(control.2),
+                Input::Closure(_, waiter) => context.gate.send_reply(waiter, encode_closure(false)),
                 Input::Trim(_) => self.sweep_reservation = None,
                 Input::Move(..) => {}
             }

@@ -71,10 +71,13 @@ pub(crate) struct Header {
     /// See [`CopyStatus::last_deletion`]. It is in the optional end of the descriptor.
     #[serde(skip)]
     pub last_deletion: Option<LastDeletion>,
-    /// Whether the database refuses requests until the catalog has confirmed its route (`route_confirmation`). It is the
-    /// last byte of the descriptor, which is omitted if it is `false`.
+    /// Whether the database refuses requests until the catalog has confirmed its route (`route_confirmation`). It is in
+    /// the optional end of the descriptor.
     #[serde(skip)]
     pub has_unconfirmed_route: bool,
+    /// The time at which a leader confirmed a `Close`, until the next request or the deletion. It follows `has_unconfirmed_route`.
+    #[serde(skip)]
+    pub closure_time_ms: Option<u64>,
 }
 
 impl Header {
@@ -268,17 +271,21 @@ impl Descriptor {
 
     pub fn encode_into(&self, output: &mut Vec<u8>) {
         let (lineage, export_history) = (&self.header.lineage, &self.contents.export_history);
-        let has_unconfirmed_route = self.header.has_unconfirmed_route;
-        if *lineage == Lineage::default() && export_history.is_empty() && !has_unconfirmed_route {
+        let Header { has_unconfirmed_route, closure_time_ms, .. } = self.header;
+        let has_route_byte = has_unconfirmed_route || closure_time_ms.is_some();
+        if *lineage == Lineage::default() && export_history.is_empty() && !has_route_byte {
             codec::encode_into(&(ANONYMOUS_VERSION, self), output);
         } else {
             codec::encode_into(&(DESCRIPTOR_VERSION, self, lineage, export_history), output);
             let optional_fields = (&self.header.last_deletion, &self.contents.source_descriptor);
-            if optional_fields != (&None, &None) || has_unconfirmed_route {
+            if optional_fields != (&None, &None) || has_route_byte {
                 codec::encode_into(&optional_fields, output);
             }
-            if has_unconfirmed_route {
+            if has_route_byte {
                 codec::encode_into(&has_unconfirmed_route, output);
+            }
+            if let Some(time_ms) = closure_time_ms {
+                codec::encode_into(&time_ms, output);
             }
         }
     }
@@ -294,6 +301,9 @@ impl Descriptor {
                         reader.read_value()?;
                 }
                 descriptor.header.has_unconfirmed_route = !reader.0.is_empty() && reader.read_value()?;
+                if !reader.0.is_empty() {
+                    descriptor.header.closure_time_ms = Some(reader.read_value()?);
+                }
                 Ok(descriptor)
             }
             ANONYMOUS_VERSION => reader.read_value(),

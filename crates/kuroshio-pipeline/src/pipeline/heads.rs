@@ -1,11 +1,11 @@
-//! Answers each [`HeadRequest`] from memory, so an idle database is not loaded.
+//! Answers each [`HeadRequest`] from memory, so an idle database is loaded only to store its closure.
 
 use kuroshio_proto::{
     BackupPass, DatabaseHead, DatabaseId, ProtocolVersion, REVISIONS_PER_INCARNATION, Response, UnknownReason,
 };
 
 use super::Pipeline;
-use crate::gate::{HeadRequest, Waiter, encode_result, encode_unknown};
+use crate::gate::{HeadRequest, Waiter, encode_closure, encode_result, encode_unknown};
 
 /// A request that has passed its read barrier.
 pub(super) struct HeadQuery {
@@ -26,9 +26,10 @@ impl Pipeline {
                 HeadRequest::List(databases, pass) => {
                     encode_result(&Ok(self.list_heads(&databases, pass, start_time_ms)))
                 }
-                HeadRequest::Close { database, name, revision } => encode_result(&Ok(Response::Closure {
-                    is_stored: self.close_database(database, &name, revision),
-                })),
+                HeadRequest::Close { database, name, revision } => {
+                    self.close_database(database, &name, revision, waiter);
+                    continue;
+                }
             };
             self.context.gate.send_reply(waiter, reply);
         }
@@ -66,18 +67,26 @@ impl Pipeline {
         Response::FollowedHeads { heads, closed_databases }
     }
 
-    /// Returns whether no backup with a lease lacks a commit of the database.
-    fn close_database(&mut self, id: DatabaseId, name: &str, revision: u64) -> bool {
+    /// Tells `waiter` whether no backup with a lease lacks a commit of the database.
+    fn close_database(&mut self, id: DatabaseId, name: &str, revision: u64, waiter: Waiter) {
         let revisions = revision - revision % REVISIONS_PER_INCARNATION..=revision;
-        let Some(head) = self.find_head(id) else {
+        let now_us = self.context.now.monotonic_us;
+        let is_stored = match self.find_head(id) {
             // The caller learns the next shard of a database that has departed.
-            return !self.context.backup_leases.may_lack_lease(id, self.context.now.monotonic_us);
+            None => !self.context.backup_leases.may_lack_lease(id, now_us),
+            Some(head) if head.is_deleted() || !revisions.contains(&head.revision) => true,
+            Some(head) => {
+                let stamped_sequence =
+                    self.databases.get(&id).map_or(0, |database| database.get_stamped_sequence());
+                let last_sequence = head.position.sequence.max(stamped_sequence);
+                let is_stored = self.context.backup_leases.close_database(id, name, last_sequence, now_us);
+                if is_stored && self.context.backup_leases.is_closed(id, now_us) {
+                    let (database, context) = self.wake_database(id);
+                    return database.store_closure(last_sequence, waiter, context);
+                }
+                is_stored
+            }
         };
-        if head.is_deleted() || !revisions.contains(&head.revision) {
-            return true;
-        }
-        let stamped_sequence = self.databases.get(&id).map_or(0, |database| database.get_stamped_sequence());
-        let last_sequence = head.position.sequence.max(stamped_sequence);
-        self.context.backup_leases.close_database(id, name, last_sequence, self.context.now.monotonic_us)
+        self.context.gate.send_reply(waiter, encode_closure(is_stored));
     }
 }

@@ -32,6 +32,7 @@ impl Sequencer {
         }
         if control.1.is_none() || !self.header.is_active() {
             cut.context.backup_leases.remove_database(cut.database);
+            self.header.closure_time_ms = None;
         }
         // The shard has lost the deletion, because it resumed from old disks.
         if control.1.is_some() && self.header.is_active_predecessor(control.0) {

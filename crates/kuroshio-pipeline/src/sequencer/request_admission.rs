@@ -163,6 +163,7 @@ impl Sequencer {
         batch.max_row_bytes += max_row_bytes;
         let id_time_limit_ms = request.id.get_time_ms().map_or(0, |time_ms| time_ms + 1);
         self.header.id_time_limit_ms = self.header.id_time_limit_ms.max(id_time_limit_ms);
+        self.header.closure_time_ms = None;
         let expiries = request.get_bundle().into_iter().flat_map(Bundle::iter_expiries);
         let deadline_ms = expiries.map(|expiry| batch.time.compute_deadline_ms(expiry)).min();
         batch.earliest_deadline_ms = select_earliest(batch.earliest_deadline_ms, deadline_ms);

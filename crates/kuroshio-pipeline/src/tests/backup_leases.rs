@@ -3,6 +3,7 @@
 use kuroshio_proto::transfer::Partition;
 use kuroshio_proto::*;
 
+use super::full_disk::NO_REQUEST_BYTES;
 use super::host::Host;
 use super::scenarios::{DATABASE, build_add, build_set, get_unknown_reason, start_host};
 use crate::PipelineConfig;
@@ -160,15 +161,13 @@ fn seal_that_is_queued_before_a_closure_is_refused() {
     while host.confirm_barrier().is_some() {
         host.run_evaluation();
     }
-    assert_eq!(host.replies[&closure_token], Ok(Response::Closure { is_stored: true }));
     host.run_until_idle();
+    assert_eq!(host.replies[&closure_token], Ok(Response::Closure { is_stored: true }));
     assert!(!is_sealed(&host.execute_operation(build_move_step(MoveStep::Describe))));
     assert_eq!(get_unknown_reason(&host.replies[&seal_token]), Some(UnknownReason::Unavailable));
 }
 
-/// An open bug: see `journal/bugs/open/leader-change-ends-deletion-closure.md`.
 #[test]
-#[should_panic(expected = "the new leader has accepted a commit")]
 fn confirmed_closure_outlasts_a_change_of_the_leader() {
     let mut host = start_default_host();
     for number in [10, 20, 30] {
@@ -178,4 +177,110 @@ fn confirmed_closure_outlasts_a_change_of_the_leader() {
     host.change_epoch(0);
     host.run_until_idle();
     assert!(host.try_commit(build_add()).is_some(), "the new leader has accepted a commit");
+}
+
+/// Returns a host with one commit, which a backup has stored.
+fn start_followed_host() -> Host {
+    let mut host = start_default_host();
+    assert_eq!(host.try_commit(build_add()), None);
+    for number in [10, 20, 30] {
+        host.follow_head(1, number, number - 10);
+    }
+    host
+}
+
+/// Sends a `Close`, and runs the host until its batch is proposed. Returns the token of the reply.
+fn propose_closure(host: &mut Host) -> u64 {
+    let closure = Operation::Close { database: DATABASE, name: NAME.into(), revision: 1 };
+    let token = host.send_request(DatabaseId::TOKEN_FENCES, closure);
+    host.run_evaluation();
+    while host.confirm_barrier().is_some() {
+        host.run_evaluation();
+    }
+    assert_eq!((host.proposed.len(), host.replies.get(&token)), (1, None));
+    token
+}
+
+#[test]
+fn new_leader_closes_only_the_stored_database_and_only_for_5_s() {
+    let (mut host, other_database) = (start_followed_host(), DatabaseId(DATABASE.0 + 1));
+    let creation = Operation::Configure { revision: 1, settings: DatabaseSettings::default() };
+    host.send_request(other_database, creation);
+    assert!(host.close_revision(1));
+    host.change_epoch(0);
+    host.advance_time(4999);
+    let token = host.send_mutations(other_database, vec![build_add()]);
+    assert_eq!(host.try_commit(build_add()), Some(UnknownReason::Unavailable));
+    assert!(host.replies[&token].is_ok());
+    assert_eq!(host.follow_head(1, 40, 30).0, 1);
+    host.advance_time(1);
+    assert_eq!(host.try_commit(build_add()), None);
+}
+
+#[test]
+fn stored_closure_ends_with_a_commit_a_deletion_or_its_maximum_age() {
+    let end_closures: [fn(&mut Host); 3] = [
+        |host| {
+            host.advance_time(5000);
+            assert_eq!(host.try_commit(build_add()), None);
+        },
+        |host| {
+            host.execute_operation(Operation::Delete { revision: 2 }).unwrap();
+            let (revision, settings) = (REVISIONS_PER_INCARNATION + 1, DatabaseSettings::default());
+            host.execute_operation(Operation::Configure { revision, settings }).unwrap();
+        },
+        |host| host.advance_time(60_000),
+    ];
+    for end_closure in end_closures {
+        let mut host = start_followed_host();
+        assert!(host.close_revision(1));
+        end_closure(&mut host);
+        host.change_epoch(0);
+        assert_eq!(host.try_commit(build_add()), None);
+    }
+}
+
+#[test]
+fn closure_with_a_slow_batch_is_confirmed_only_without_a_later_commit() {
+    for has_commit in [false, true] {
+        let mut host = start_followed_host();
+        let token = propose_closure(&mut host);
+        host.advance_time(5000);
+        if has_commit {
+            host.send_mutations(DATABASE, vec![build_add()]);
+        }
+        host.run_until_idle();
+        assert_eq!(host.replies[&token], Ok(Response::Closure { is_stored: !has_commit }));
+        assert_eq!(host.try_commit(build_add()).is_none(), has_commit);
+    }
+}
+
+#[test]
+fn closure_that_overlaps_a_deletion_does_not_reach_the_next_database() {
+    let mut host = start_followed_host();
+    propose_closure(&mut host);
+    host.execute_operation(Operation::Delete { revision: 2 }).unwrap();
+    let (revision, settings) = (REVISIONS_PER_INCARNATION + 1, DatabaseSettings::default());
+    host.execute_operation(Operation::Configure { revision, settings }).unwrap();
+    assert_eq!(host.try_commit(build_add()), None);
+}
+
+#[test]
+fn followed_database_is_closed_and_deleted_on_a_full_disk() {
+    for is_follower in [false, true] {
+        let mut host = start_followed_host();
+        host.set_free_disk_bytes(NO_REQUEST_BYTES, is_follower);
+        assert!(host.close_revision(1));
+        let reply = host.execute_operation(Operation::Delete { revision: 2 });
+        assert!(matches!(&reply, Ok(Response::Database(status)) if status.is_deleted), "{reply:?}");
+    }
+}
+
+#[test]
+fn new_leader_refuses_the_seal_of_a_closed_database() {
+    let mut host = start_exporting_host(PipelineConfig::default());
+    assert!(host.close_revision(1));
+    host.change_epoch(0);
+    let reply = host.execute_operation(build_move_step(MoveStep::Seal));
+    assert_eq!(get_unknown_reason(&reply), Some(UnknownReason::Unavailable));
 }

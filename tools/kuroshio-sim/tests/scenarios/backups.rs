@@ -232,3 +232,40 @@ fn database_takes_commits_without_the_catalog_after_an_abandoned_deletion() {
     simulation.run_for(8 * SECOND);
     expect_commit(commit_addition(&mut simulation, home_nodes[0]));
 }
+
+#[test]
+fn new_leader_continues_the_closure_of_an_abandoned_deletion_for_a_bounded_time() {
+    let (mut simulation, home_nodes) = start_followed_cluster();
+    let shard = simulation.get_catalog(A).unwrap().get_cached_database(NAME).unwrap().route.shard;
+    simulation.block_on(wait_for_backups(&simulation, A)).unwrap();
+    let old_leader = simulation.find_leader(shard).unwrap();
+    simulation.kill_node(old_leader);
+    simulation.partition_nodes(&home_nodes, LinkFault::Drop);
+    simulation
+        .wait_until("the shard has another leader", |simulation| simulation.find_leader(shard).is_some());
+    let leader = simulation.find_leader(shard).unwrap();
+    let result = commit_addition(&mut simulation, leader);
+    assert!(
+        matches!(&result, Err(RequestError::Unknown(cause)) if cause.message.contains("waits for a backup")),
+        "{result:?}"
+    );
+    simulation.run_for(6 * SECOND);
+    expect_commit(commit_addition(&mut simulation, leader));
+}
+
+#[test]
+fn closure_is_stored_within_the_timeout_at_a_high_rtt() {
+    for rtt_ms in [333.0, 700.0, 1000.0] {
+        let mut config = SimulationConfig::new(&[3, 3, 3], rtt_ms);
+        config.add_placement(build_fast_placement());
+        let mut simulation = Simulation::new(config, 0);
+        simulation.create_database(NAME, REMOTE, Survive::Region);
+        simulation.run_for(60 * SECOND);
+        start_follower(&mut simulation);
+        simulation.run_for(30 * SECOND);
+        let start_us = simulation.get_time_us();
+        simulation.block_on(wait_for_backups(&simulation, NodeId::new(RegionId(2), 0))).unwrap();
+        let rtt_count = (simulation.get_time_us() - start_us) as f64 / 1000.0 / rtt_ms;
+        assert!(rtt_count < 6.0, "the wait took {rtt_count} round trips of {rtt_ms} ms, expected below 6");
+    }
+}
