@@ -40,7 +40,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Outcomes of several MB under string ids take a small node beyond `memory_mib`](open/large-outcomes-fill-state-store.md)
 - [Large results beside a bulk load take a small node beyond `memory_mib`](open/large-results-exceed-memory.md)
 - [A late write can take back the last times of a killed, idle follower](open/late-write-voids-idle-follower-time.md)
-- [A change of the leader after a deletion's wait for backups reopens the database](open/leader-change-ends-deletion-closure.md)
 - [The gateway on the leader's node gets about twice the commits of another](open/leader-gateway-gets-more-commits.md)
 - [A leader stays on a node that was slow from the start of its leadership, or while most nodes are slow](open/leader-stays-on-slow-node.md)
 - [Before the finalization, voters without a leader yield to an override](open/leaderless-voters-yield-before-finalization.md)
@@ -387,6 +386,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A retry under a string id that reaches the cluster only after its database was deleted and created again executes in the new one](fixed/late-string-id-reaches-successor.md)
 - [A damaged file from after the time prevented `restore --time`](fixed/later-damage-prevents-time-restore.md)
 - [A later restore started below an earlier one](fixed/later-restore-has-lower-sequence.md)
+- [A change of the leader after a deletion's wait for backups reopened the database](fixed/leader-change-ends-deletion-closure.md)
 - [A change of the leader restarted the timeout of a silent member](fixed/leader-change-restarts-silence-timeout.md)
 - [One node that was cut off from its own region made its region-survivable databases unavailable](fixed/leader-cut-off-from-own-region.md)
 - [A leader proposed entries that did not fit on its disk](fixed/leader-proposes-beyond-free-space.md)
