@@ -31,6 +31,17 @@ const READ_AHEAD_PAGE_COUNT: usize = 5;
 /// The use of the budget for pages up to which a page is retained, and up to which a fetch starts. Streams and relays need the rest.
 const MAX_RETENTION_PERCENT: usize = 40;
 const MAX_FETCH_PERCENT: usize = 50;
+/// The most fetches of one limit class for a feed, which every read scans, and for the node.
+const MAX_FEED_FETCH_COUNT: usize = 64;
+const MAX_NODE_FETCH_COUNT: usize = 1024;
+/// The part of those counts up to which pages are read ahead.
+const MAX_READ_AHEAD_PERCENT: usize = 50;
+const LIMIT_CLASS_COUNT: usize = PAGE_EVENT_COUNT.ilog10() as usize + 1;
+
+/// Returns the order of magnitude of `limit`. Each has its own number of fetches, so that small pages exclude no large one.
+fn get_limit_class(limit: u32) -> usize {
+    limit.clamp(1, PAGE_EVENT_COUNT).ilog10() as usize
+}
 
 /// The consecutive events that follow `start`.
 struct BacklogPage {
@@ -55,6 +66,18 @@ impl BacklogPage {
         event_count.min(PAGE_EVENT_COUNT as usize - 1) as u32
     }
 
+    /// Returns the number of events like these of which `filter` delivers about `limit`.
+    fn estimate_scan_limit(&self, filter: &FeedFilter, limit: u32) -> u32 {
+        const SAMPLE_EVENT_COUNT: usize = 128;
+        /// The growth of the scan beyond a sample without a selected event.
+        const GROWTH_FACTOR: usize = 8;
+        let sample = self.events.iter().take(SAMPLE_EVENT_COUNT);
+        let selected_count = sample.clone().filter(|shared| shared.matches_filter(filter)).count();
+        let ratio = GROWTH_FACTOR * sample.len() / (GROWTH_FACTOR * selected_count + 1);
+        // Rounded, because each increase discards the pages that are read ahead.
+        limit.saturating_mul(ratio.next_power_of_two() as u32)
+    }
+
     /// Returns the events that follow `after`. There are none if the page lacks that position.
     fn get_events_after(&self, after: FeedPosition) -> &[Arc<SharedEvent>] {
         let known_count = after.sequence.checked_sub(self.start.sequence);
@@ -68,6 +91,14 @@ impl BacklogPage {
 }
 
 type PageResult = Result<Arc<BacklogPage>, RequestError>;
+
+enum FetchKind {
+    /// A read waits for the page.
+    Awaited,
+    ReadAhead {
+        reader_limit: u32,
+    },
+}
 
 #[derive(Clone)]
 struct Fetch {
@@ -117,6 +148,8 @@ impl Fetch {
 pub(crate) struct Backlog {
     fetches: HashMap<FeedId, Vec<Fetch>, FixedState>,
     fetch_count: u64,
+    /// The number of `fetches` by the class of their `reader_limit`.
+    class_counts: [usize; LIMIT_CLASS_COUNT],
 }
 
 impl Backlog {
@@ -126,17 +159,28 @@ impl Backlog {
 
     fn remove_fetches(&mut self, feed: FeedId, is_removed: impl Fn(&Fetch) -> bool) {
         let Some(fetches) = self.fetches.get_mut(&feed) else { return };
-        fetches.retain(|fetch| !is_removed(fetch));
+        for fetch in fetches.extract_if(.., |fetch| is_removed(fetch)) {
+            self.class_counts[get_limit_class(fetch.reader_limit)] -= 1;
+        }
         if fetches.is_empty() {
             self.fetches.remove(&feed);
         }
     }
 
-    /// Returns whether `after` follows an event of a page that ends before the feed, so that its reader is catching up.
-    fn is_continuation(&self, feed: FeedId, after: FeedPosition) -> bool {
-        self.iter_fetches(feed).filter_map(Fetch::get_page).any(|page| {
+    /// Returns the number of further fetches for readers with `limit` that fit in `percent` of the maximum counts.
+    fn count_free_fetches(&self, feed: FeedId, limit: u32, percent: usize) -> usize {
+        let class = get_limit_class(limit);
+        let fetches = self.iter_fetches(feed).filter(|fetch| get_limit_class(fetch.reader_limit) == class);
+        let free_count = (MAX_FEED_FETCH_COUNT * percent / 100).saturating_sub(fetches.count());
+        free_count.min((MAX_NODE_FETCH_COUNT * percent / 100).saturating_sub(self.class_counts[class]))
+    }
+
+    /// Returns the longest page that has the event at `after` and ends before the feed, so that its reader is catching up.
+    fn find_continued_page(&self, feed: FeedId, after: FeedPosition) -> Option<Arc<BacklogPage>> {
+        let pages = self.iter_fetches(feed).filter_map(Fetch::get_page).filter(|page| {
             !page.is_last && page.start.sequence < after.sequence && after.sequence <= page.get_end_sequence()
-        })
+        });
+        pages.max_by_key(|page| page.events.len())
     }
 }
 
@@ -151,10 +195,16 @@ impl FeedHub {
         limit: u32,
         max_bytes: usize,
     ) -> Result<(EventPage, bool), RequestError> {
-        if self.is_distant(feed) && self.backlog.lock().is_continuation(feed, after) {
-            self.read_ahead(feed, after, limit);
+        let continued_page = self.backlog.lock().find_continued_page(feed, after);
+        let (scan_limit, stride) = continued_page.map_or((limit, None), |page| {
+            (page.estimate_scan_limit(filter, limit), Some(page.estimate_stride()))
+        });
+        if stride.is_some() {
+            self.read_ahead(feed, after, scan_limit);
         }
-        let page = self.wait_for_backlog_page(feed, after, limit.min(PAGE_EVENT_COUNT)).await?;
+        // Events of unknown size count as small, because a few needless reservations stop all read-ahead.
+        let (scan_limit, stride) = (scan_limit.min(PAGE_EVENT_COUNT), stride.unwrap_or(PAGE_EVENT_COUNT));
+        let page = self.wait_for_backlog_page(feed, after, scan_limit, stride).await?;
         page.reservation.lock().resize_to_bulk(page.memory_bytes)?;
         // An empty page completes the history id of a bare sequence number.
         let start = if page.events.is_empty() { page.start } else { after };
@@ -163,29 +213,35 @@ impl FeedHub {
         Ok((builder.page, is_complete && page.is_last))
     }
 
-    fn is_distant(&self, feed: FeedId) -> bool {
-        feed.route.shard.get_region() != self.node.get_region()
+    /// Returns the number of pages of all backlogs that are retained or in flight.
+    pub fn count_backlog_pages(&self) -> usize {
+        self.backlog.lock().fetches.values().map(Vec::len).sum()
     }
 
     /// Fetches the pages of up to `limit` events that follow `after` in a feed of another region, as far as the budget
     /// permits. Returns whether [`Self::read_backlog`] will find the first.
     pub fn read_ahead(self: &Arc<Self>, feed: FeedId, after: FeedPosition, limit: u32) -> bool {
-        if !self.is_distant(feed) {
+        if feed.route.shard.get_region() == self.node.get_region() {
             return false;
         }
-        let count_free_pages = || {
+        let count_free_pages = |backlog: &Backlog| {
             let max_bytes = self.memory.pages.get_max_bytes() / 100 * MAX_RETENTION_PERCENT;
-            max_bytes.saturating_sub(self.memory.pages.get_reserved_bytes()) / RESERVED_FEED_PAGE_BYTES
+            let free_bytes = max_bytes.saturating_sub(self.memory.pages.get_reserved_bytes());
+            (free_bytes / RESERVED_FEED_PAGE_BYTES).min(backlog.count_free_fetches(
+                feed,
+                limit,
+                MAX_READ_AHEAD_PERCENT,
+            ))
         };
         let mut backlog = self.backlog.lock();
         let is_read = |page: &Arc<BacklogPage>| page.get_end_sequence() == after.sequence;
         // A poller that takes whole pages always finds the next one in flight, so the previous one gives the size of the events.
         let read_page = backlog.iter_fetches(feed).filter_map(Fetch::get_page).find(is_read);
         let mut stride = read_page.map_or(0, |page| page.estimate_stride());
-        if count_free_pages() < READ_AHEAD_PAGE_COUNT {
+        if count_free_pages(&backlog) < READ_AHEAD_PAGE_COUNT {
             backlog.remove_fetches(feed, |fetch| fetch.get_page().as_ref().is_some_and(is_read));
         }
-        let (mut free_count, mut end) = (count_free_pages(), after.sequence);
+        let (mut free_count, mut end) = (count_free_pages(&backlog), after.sequence);
         for index in 0..READ_AHEAD_PAGE_COUNT {
             let position = if index == 0 { after } else { end.into() };
             let fetches = (backlog.iter_fetches(feed))
@@ -200,7 +256,8 @@ impl FeedHub {
                     } else {
                         ((end - 1).into(), limit.min(stride) + 1)
                     };
-                    self.start_fetch(&mut backlog, feed, start, page_limit, limit, Some(stride))
+                    let kind = FetchKind::ReadAhead { reader_limit: limit };
+                    self.start_fetch(&mut backlog, feed, start, page_limit, stride, kind)
                 }
             };
             match fetch.get_page() {
@@ -219,6 +276,7 @@ impl FeedHub {
         feed: FeedId,
         after: FeedPosition,
         limit: u32,
+        stride: u32,
     ) -> PageResult {
         // An earlier fetch may have found `after` beyond the end of the feed, so its error is not that of this call.
         let earlier_fetch_count = self.backlog.lock().fetch_count;
@@ -230,8 +288,15 @@ impl FeedHub {
                 let usable =
                     backlog.iter_fetches(feed).filter(|fetch| fetch.start == after || !needs_same_start);
                 let usable = usable.filter(|fetch| fetch.may_continue(after) && fetch.satisfies_limit(limit));
-                let found = usable.min_by_key(|fetch| fetch.id).cloned();
-                found.unwrap_or_else(|| self.start_fetch(&mut backlog, feed, after, limit, limit, None))
+                match usable.min_by_key(|fetch| fetch.id).cloned() {
+                    Some(fetch) => fetch,
+                    None if backlog.count_free_fetches(feed, limit, 100) == 0 => {
+                        let message =
+                            format!("the node has the maximum number of feed pages for limit {limit}");
+                        return Err(Unknown::new(UnknownReason::Overloaded, message).into());
+                    }
+                    None => self.start_fetch(&mut backlog, feed, after, limit, stride, FetchKind::Awaited),
+                }
             };
             // The node has stopped the task of the fetch.
             let Ok(result) = fetch.result.await else { return std::future::pending().await };
@@ -244,19 +309,21 @@ impl FeedHub {
         }
     }
 
-    /// A page that is read ahead has the `stride` of the latest known page, which is 0 if there is none.
+    /// `stride` predicts the size of the events, as in [`BacklogPage::estimate_stride`].
     fn start_fetch(
         self: &Arc<Self>,
         backlog: &mut Backlog,
         feed: FeedId,
         start: FeedPosition,
         limit: u32,
-        reader_limit: u32,
-        stride: Option<u32>,
+        stride: u32,
+        kind: FetchKind,
     ) -> Fetch {
-        let is_read_ahead = stride.is_some();
-        let is_probably_large =
-            limit as usize * FEED_PAGE_BYTES > stride.unwrap_or(0) as usize * SMALL_RESULT_BYTES;
+        let (is_read_ahead, reader_limit) = match kind {
+            FetchKind::Awaited => (false, limit),
+            FetchKind::ReadAhead { reader_limit } => (true, reader_limit),
+        };
+        let is_probably_large = limit as usize * FEED_PAGE_BYTES > stride as usize * SMALL_RESULT_BYTES;
         backlog.fetch_count += 1;
         let (hub, id, (sender, receiver)) = (self.clone(), backlog.fetch_count, oneshot::channel());
         let run_fetch = async move {
@@ -271,6 +338,7 @@ impl FeedHub {
         self.host.spawn_task(run_fetch.boxed());
         let fetch = Fetch { id, start, limit, reader_limit, result: receiver.shared() };
         backlog.fetches.entry(feed).or_default().push(fetch.clone());
+        backlog.class_counts[get_limit_class(reader_limit)] += 1;
         fetch
     }
 

@@ -1,11 +1,13 @@
 //! The relays of a busy feed, with subscribers on every node of two regions.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use kuroshio_feed::{FeedId, FeedMetrics};
+use futures::FutureExt;
+use kuroshio_feed::{FeedHub, FeedId, FeedMetrics};
 use kuroshio_proto::*;
 use kuroshio_sim::{LinkFault, Simulation, SimulationConfig, Subscriber};
 
@@ -399,4 +401,113 @@ fn small_pages_in_flight_do_not_exhaust_the_budget_for_read_ahead() {
     // No page covers this position, so it needs a free page of the budget.
     assert!(simulation.block_on(async move { hub.read_ahead(feed, 200.into(), 100) }));
     scenario.finish();
+}
+
+/// Commits `event_count` increments, and returns the hub of a node in another region that has the default budget.
+fn start_distant_backlog(event_count: usize) -> (Scenario, Arc<FeedHub>, FeedId) {
+    let mut scenario = Scenario::start(|setup| {
+        setup.config =
+            SimulationConfig { feed_page_bytes: 58 << 20, ..SimulationConfig::new(&[5, 3], RTT_MS as f64) };
+    });
+    scenario.commit_increments(event_count);
+    let hub = scenario.simulation.get_feed_hub(NodeId::new(REMOTE_REGION, 0)).unwrap();
+    let feed = FeedId { route: scenario.client.get_route(), revision: 1 };
+    (scenario, hub, feed)
+}
+
+#[test]
+fn pollers_of_one_backlog_have_a_bounded_number_of_pages_and_exclude_no_larger_limit() {
+    const POLLER_COUNT: u64 = 100;
+    const POLL_COUNT: u64 = 10;
+    let (mut scenario, hub, feed) = start_distant_backlog((POLLER_COUNT * POLL_COUNT) as usize);
+    scenario.simulation.block_on(async move {
+        let filter = FeedFilter::default();
+        let poll_backlog = async |index: u64| {
+            let mut after = FeedPosition::from(index * POLL_COUNT);
+            for _ in 0..POLL_COUNT {
+                let result = hub.read_backlog(feed, after, &filter, 1, usize::MAX).await;
+                let page_count = hub.count_backlog_pages();
+                assert!(page_count <= 64, "page_count is {page_count}, expected at most 64");
+                // After an error, a gateway polls the shard for this subscriber.
+                let Ok((page, _)) = result else { return };
+                assert_eq!((page.events.len(), page.position.sequence), (1, after.sequence + 1));
+                after = page.position;
+            }
+        };
+        futures::future::join_all((0..POLLER_COUNT).map(poll_backlog)).await;
+        assert!(hub.read_ahead(feed, 0.into(), 100));
+    });
+    scenario.finish();
+}
+
+#[test]
+fn pollers_of_many_backlogs_have_a_bounded_number_of_pages() {
+    let (mut scenario, hub, feed) = start_distant_backlog(1);
+    let read_page = |revision| {
+        let (hub, feed) = (hub.clone(), FeedId { revision, ..feed });
+        async move { hub.read_backlog(feed, 0.into(), &FeedFilter::default(), 1, usize::MAX).await }
+    };
+    let reads = Vec::from_iter((1..=1500).map(read_page));
+    // Each read is canceled after it has started its fetch.
+    scenario
+        .simulation
+        .block_on(async { drop(Vec::from_iter(reads.into_iter().map(FutureExt::now_or_never))) });
+    assert_eq!(hub.count_backlog_pages(), 1024);
+    scenario.simulation.wait_until("every fetch has ended", |_| hub.count_backlog_pages() == 0);
+    assert_eq!(scenario.simulation.block_on(read_page(1)).unwrap().0.events.len(), 1);
+    scenario.finish();
+}
+
+#[test]
+fn awaited_small_pages_do_not_exhaust_the_budget_for_read_ahead() {
+    let (mut scenario, hub, feed) = start_distant_backlog(400);
+    let poller_hub = hub.clone();
+    scenario.simulation.block_on(async move {
+        for sequence in (0..160).step_by(20) {
+            let filter = FeedFilter::default();
+            assert!(
+                poller_hub
+                    .read_backlog(feed, sequence.into(), &filter, 10, usize::MAX)
+                    .now_or_never()
+                    .is_none()
+            );
+        }
+    });
+    scenario.simulation.run_for(Duration::from_millis(1));
+    assert!(scenario.simulation.block_on(async move { hub.read_ahead(feed, 200.into(), 100) }));
+    scenario.finish();
+}
+
+#[test]
+fn omitted_events_do_not_count_toward_the_limit_of_a_distant_poller() {
+    const EVENT_COUNT: u64 = 1000;
+    for (limit, selected_interval, max_trip_count) in [(1, 500, 8), (10, 5, 10)] {
+        let (mut scenario, hub, feed) = start_distant_backlog(0);
+        for sequence in 1..=EVENT_COUNT {
+            let key = if sequence % selected_interval == 0 { key!["mail"] } else { key!["other"] };
+            scenario.commit_mutations(vec![Mutation::Set { key, value: Value::Int(1), expiry: None }]);
+        }
+        let start_us = scenario.simulation.get_time_us();
+        let sequences = scenario.simulation.block_on(async move {
+            let filter = FeedFilter::new(vec![key!["mail"]], Vec::new(), true);
+            let (mut after, mut sequences) = (FeedPosition::from(0), Vec::new());
+            while after.sequence < EVENT_COUNT {
+                let (page, _) = hub.read_backlog(feed, after, &filter, limit, usize::MAX).await.unwrap();
+                assert!(page.events.len() <= limit as usize);
+                sequences.extend(page.events.iter().map(|shared| shared.event.versionstamp.sequence));
+                after = page.position;
+            }
+            sequences
+        });
+        assert_eq!(
+            sequences,
+            Vec::from_iter((1..=EVENT_COUNT).filter(|sequence| sequence % selected_interval == 0))
+        );
+        let trip_count = (scenario.simulation.get_time_us() - start_us) / (1000 * RTT_MS);
+        assert!(
+            trip_count <= max_trip_count,
+            "trip_count is {trip_count} with limit {limit}, expected at most {max_trip_count}"
+        );
+        scenario.finish();
+    }
 }
