@@ -239,6 +239,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [After a loss of commits, a feed position skipped the events that replace the lost ones](fixed/feed-position-survives-lost-commits.md)
 - [A long poll waited for its whole `wait_ms` if a move's former home stopped](fixed/feed-stalls-at-former-home.md)
 - [A node that was paused during a deletion refused a later call with `conflict`](fixed/fence-refuses-call-after-creation.md)
+- [A distant poller with `omit_empty` and a small `limit` fell behind without bound](fixed/filtered-poll-never-catches-up.md)
 - [At `maxPendingCallCount`, one failed call makes a TypeScript client refuse a healthy database's calls](fixed/final-error-marks-database-stalled.md)
 - [The finalization made creations skip incarnations for a loss from before the upgrade](fixed/finalization-applies-earlier-catalog-loss.md)
 - [A first `token confirm` on a node that had missed `finish` kept a retired admin token in the list](fixed/first-confirmation-lists-retired-admin-token.md)
@@ -673,6 +674,8 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Moves of small databases filled their target](fixed/small-moves-fill-target.md)
 - [A poller with a small `limit` took the read-ahead of all other databases on its node](fixed/small-poll-takes-read-ahead-of-other-databases.md)
 - [A poller with a small limit throttled other pollers of the same backlog](fixed/small-poll-throttles-other-readers.md)
+- [Pollers with a small `limit` on one distant backlog saturated their gateway](fixed/small-polls-saturate-gateway.md)
+- [A few pollers with a small `limit` still stopped the read-ahead of other databases](fixed/small-polls-stop-read-ahead.md)
 - [A rolling restart adopted a false step of under 1 s](fixed/small-step-and-restarts-shorten-ttl.md)
 - [A snapshot or a truncation hid a loss of commits from `status`](fixed/snapshot-drops-term-gaps.md)
 - [A deleted database keeps its disk space while the node sends a snapshot](fixed/snapshot-retains-deleted-database.md)
