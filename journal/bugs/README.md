@@ -51,6 +51,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A burst of batched or HTTP/2 calls beyond a gateway's memory share is refused to clients without an SDK](open/multiplexed-burst-is-refused.md)
 - [A burst at the start of an outage gets the same token's large requests refused](open/outage-burst-refuses-large-requests.md)
 - [After pauses of its leader, a shard that spans regions needs over a second for a failover](open/pauses-delay-failover.md)
+- [Until `cluster finalize`, two shards can forward a lost database to each other](open/pointer-cycle-lasts-until-finalize.md)
 - [Until `cluster finalize`, a purge and an erasure leave the claimed entries of their range](open/purge-leaves-claimed-entries-until-finalize.md)
 - [Concurrent `delete_range` bundles over long keys sometimes exceed `memory_mib`](open/range-deletes-still-exceed-memory.md)
 - [A member whose row an earlier release removed still counts in the ranks below it](open/removed-member-counts-in-ranks.md)
@@ -487,6 +488,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [With one paused node, a deletion discarded commits that running followers lacked](fixed/paused-node-voids-backup-wait.md)
 - [A snapshot that was paused at the disk reserve never ended, so deleting the database freed nothing](fixed/paused-snapshot-pins-deleted-data.md)
 - [Past bursts on connections with an event stream fill their token's share](fixed/permanent-streams-keep-tables.md)
+- [Before `cluster finalize`, `status` passed while two shards forwarded a database to each other](fixed/pointer-cycle-passes-status.md)
 - [A read token with several databases filled a node's router](fixed/polls-exhaust-router.md)
 - [A `pop` with `into` was refused at the disk reserve](fixed/pop-into-refused-on-full-disk.md)
 - [One pop over a long run of deleted keys deposes the shard's leader](fixed/pop-over-tombstones-deposes-leader.md)

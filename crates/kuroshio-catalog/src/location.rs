@@ -60,6 +60,13 @@ impl CatalogClient {
     }
 }
 
+fn get_pointer(status: &CopyStatus) -> Option<ShardId> {
+    match status.moves.residence {
+        Residence::Departed { successor: shard } | Residence::Importing { source: shard, .. } => Some(shard),
+        _ => None,
+    }
+}
+
 impl Lifecycle {
     pub(crate) fn get_cluster_version(&self) -> ProtocolVersion {
         self.cache.get_topology().cluster_version.active
@@ -73,24 +80,39 @@ impl Lifecycle {
         }
     }
 
-    /// Returns the first shard from `route` on that is no mere pointer, with its status. It ends a cycle.
-    pub(crate) async fn follow_pointers(
+    /// Returns the copies from `route` on, and the shard at which their pointers end or begin to repeat.
+    async fn trace_pointers(
         &self,
         mut route: Route,
-    ) -> Result<(ShardId, CopyStatus), RequestError> {
-        let mut pointers = BTreeMap::new();
-        while !pointers.contains_key(&route.shard) {
+    ) -> Result<(BTreeMap<ShardId, CopyStatus>, ShardId), RequestError> {
+        let mut copies = BTreeMap::new();
+        while !copies.contains_key(&route.shard) {
             let status = self.inspect_copy(route).await?;
-            let (Residence::Departed { successor: shard } | Residence::Importing { source: shard, .. }) =
-                status.moves.residence
-            else {
-                return Ok((route.shard, status));
-            };
-            pointers.insert(route.shard, status);
-            route.shard = shard;
+            let next_shard = get_pointer(&status).unwrap_or(route.shard);
+            copies.insert(route.shard, status);
+            route.shard = next_shard;
+        }
+        Ok((copies, route.shard))
+    }
+
+    /// Returns whether the database of `record` has left every shard to which its pointers lead.
+    pub(crate) async fn has_pointer_cycle(&self, record: &DatabaseRecord) -> bool {
+        let has_departed = |status: &CopyStatus| matches!(status.moves.residence, Residence::Departed { .. });
+        record.move_target.is_none()
+            && self
+                .trace_pointers(record.route)
+                .await
+                .is_ok_and(|(copies, _)| copies.values().all(has_departed))
+    }
+
+    /// Returns the first shard from `route` on that is no mere pointer, with its status. It ends a cycle.
+    pub(crate) async fn follow_pointers(&self, route: Route) -> Result<(ShardId, CopyStatus), RequestError> {
+        let (pointers, shard) = self.trace_pointers(route).await?;
+        let (route, status) = (Route { shard, ..route }, &pointers[&shard]);
+        if get_pointer(status).is_none() {
+            return Ok((shard, status.clone()));
         }
         // Concurrent moves can look like a cycle, but they would have changed its first pointer. An import is discarded first.
-        let status = &pointers[&route.shard];
         if self.get_cluster_version() >= ProtocolVersion::V8
             && matches!(status.moves.residence, Residence::Departed { .. })
         {

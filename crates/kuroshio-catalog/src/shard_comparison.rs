@@ -277,7 +277,7 @@ impl Lifecycle {
         });
         let routes: Vec<_> = records.iter().map(|record| record.route).collect();
         let (mut corrections, mut open_names, mut missing_records) = (Vec::new(), Vec::new(), Vec::new());
-        let mut route_corrections = Vec::new();
+        let (mut route_corrections, mut cycle_checks) = (Vec::new(), Vec::new());
         for (record, presence) in records.iter().zip(self.client.fetch_presences(routes).await) {
             match presence {
                 // The request may have been forwarded in a cycle, or to a target that has lost its activation.
@@ -285,6 +285,14 @@ impl Lifecycle {
                     open_names.push(record.name.clone());
                     if self.get_cluster_version() >= ProtocolVersion::V8 {
                         route_corrections.push(self.correct_route(record));
+                    } else if record.state.is_visible() {
+                        // No step of that version ends a cycle, so it is only reported.
+                        let check = self.has_pointer_cycle(record);
+                        cycle_checks.push(async move {
+                            let has_cycle =
+                                self.client.run_with_timeout(ROUTE_CORRECTION_TIMEOUT, check).await?;
+                            has_cycle.then(|| record.clone())
+                        });
                     }
                 }
                 Presence::Active(status) if status.move_count > record.move_count => {
@@ -302,6 +310,7 @@ impl Lifecycle {
         }
         // Their names stay open, so a failed correction is repeated.
         self.client.run_with_timeout(ROUTE_CORRECTION_TIMEOUT, join_all(route_corrections)).await;
+        missing_records.extend(join_all(cycle_checks).await.into_iter().flatten());
         corrections.retain(|(record, corrected)| *record != corrected);
         self.correct_records(&corrections).await?;
         Ok((open_names, missing_records))
@@ -343,6 +352,25 @@ impl Catalog {
             (self.client.cluster.read_clock().monotonic_us, self.missing_databases.lock());
         let due_databases = databases.iter().filter(|(_, (_, report_us))| *report_us <= now_us);
         due_databases.map(|(name, _)| name.clone()).collect()
+    }
+
+    /// Records the result of a comparison of `names`. One of `open_names` stays missing until a later comparison finds it.
+    fn update_missing_databases(
+        &self,
+        names: &[String],
+        open_names: &[String],
+        records: Vec<Arc<DatabaseRecord>>,
+    ) {
+        let report_us = self.client.cluster.read_clock().monotonic_us + MISSING_REPORT_DELAY_US;
+        let mut databases = self.missing_databases.lock();
+        let kept_names =
+            BTreeSet::from_iter(open_names.iter().chain(records.iter().map(|record| &record.name)));
+        for name in names.iter().filter(|name| !kept_names.contains(name)) {
+            databases.remove(name);
+        }
+        for record in records {
+            databases.entry(record.name.clone()).or_insert((record.clone(), report_us)).0 = record.clone();
+        }
     }
 
     /// Returns the databases that this node has yet to compare, if the catalog or a shard that it leads has ever lost commits.
@@ -408,17 +436,14 @@ impl Catalog {
             let result = self.lifecycle.compare_databases(&window).await;
             let (open_names, missing_records) = result.unwrap_or_else(|error| {
                 tracing::warn!(%error, "cannot compare the records of databases with their shards");
-                (window, Vec::new())
+                (window.clone(), Vec::new())
             });
+            self.update_missing_databases(&window, &open_names, missing_records);
             names.extend(open_names);
             let queued_sequence = if shards.is_empty() { sequence } else { 0 };
             let queued_shards = queued_sequences.keys().copied().collect();
             *self.comparison_progress.lock() =
                 ComparisonProgress { queued_shards, queued_sequence, queued_name_count: names.len() };
-            let report_us = self.client.cluster.read_clock().monotonic_us + MISSING_REPORT_DELAY_US;
-            let entries =
-                missing_records.into_iter().map(|record| (record.name.clone(), (record, report_us)));
-            self.missing_databases.lock().extend(entries);
         }
     }
 }
