@@ -390,6 +390,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A later restore started below an earlier one](fixed/later-restore-has-lower-sequence.md)
 - [A change of the leader after a deletion's wait for backups reopened the database](fixed/leader-change-ends-deletion-closure.md)
 - [A change of the leader restarted the timeout of a silent member](fixed/leader-change-restarts-silence-timeout.md)
+- [A change of the leader late in a deletion's wait let it discard commits that a healthy follower lacked](fixed/leader-change-shortens-backup-wait.md)
 - [One node that was cut off from its own region made its region-survivable databases unavailable](fixed/leader-cut-off-from-own-region.md)
 - [A leader proposed entries that did not fit on its disk](fixed/leader-proposes-beyond-free-space.md)
 - [A leader without a copy of the catalog dropped all requests](fixed/leader-without-catalog-copy.md)

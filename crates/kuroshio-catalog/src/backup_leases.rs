@@ -46,18 +46,21 @@ impl Catalog {
         let start_time = read_time();
         // The ends of the latest request that the shard has answered, and of the latest that it has not.
         let (mut answer_time, mut failure_time) = (start_time, start_time);
-        let mut previous_shard = None;
+        let mut previous_closure = None;
         // The database may move or get a new leader meanwhile.
         while let Some(record) = self.get_cached_database(name).filter(is_deletable) {
-            // The backups have to renew their leases at the target of a move, so `timeout` starts again.
-            if previous_shard.replace(record.route.shard).is_some_and(|shard| shard != record.route.shard) {
-                let time = read_time();
-                (answer_time, failure_time) = (time, time);
-            }
             let route = Route { shard: record.route.shard, database: DatabaseId::TOKEN_FENCES };
             let operation = Operation::Close { database: record.route.database, name: name.into(), revision };
             match self.client.cluster.call_operation(route, &operation, query_timeout).await {
-                Ok(Response::Closure { is_stored: false }) => answer_time = read_time(),
+                Ok(response @ (Response::PendingClosure { .. } | Response::Closure { is_stored: false })) => {
+                    answer_time = read_time();
+                    // Another leader or shard may have taken commits, and lacks the leases. So `timeout` starts again.
+                    let closure = (route.shard, response);
+                    if previous_closure.as_ref().is_some_and(|previous| *previous != closure) {
+                        failure_time = answer_time;
+                    }
+                    previous_closure = Some(closure);
+                }
                 Err(RequestError::Unknown(cause)) if cause.reason.is_retryable() => {
                     failure_time = read_time()
                 }

@@ -4,6 +4,8 @@
 //! its head stops changing. The state is in the leader's memory. So after a change of the leader or a move, every deletion waits
 //! until each backup has had the time to renew its leases. Only a confirmed closure is also in the descriptor (`database::closures`).
 
+use std::ops::Range;
+
 use foldhash::HashMap;
 use kuroshio_proto::transfer::Partition;
 use kuroshio_proto::{BackupPass, DatabaseId};
@@ -50,9 +52,9 @@ pub(crate) struct BackupLeases {
     databases: HashMap<DatabaseId, Vec<DatabaseLease>>,
     /// By the id of the backup.
     partitions: HashMap<u64, PartitionLease>,
-    /// The time at which each closed database opens again.
-    closures: HashMap<DatabaseId, u64>,
-    /// The same for the closures that an earlier leader has stored.
+    /// The times at which each closed database was closed, and opens again.
+    closures: HashMap<DatabaseId, Range<u64>>,
+    /// The end of the closures that an earlier leader has stored.
     stored_closure_end_us: u64,
     /// The time until which a backup may only have a lease at an earlier leader.
     complete_at_us: u64,
@@ -155,18 +157,25 @@ impl BackupLeases {
     }
 
     pub fn renew_closure(&mut self, database: DatabaseId, now_us: u64) {
-        self.closures.insert(database, now_us + CLOSURE_US);
+        let start_us = self.get_closure_start_us(database, now_us).unwrap_or(now_us);
+        self.closures.insert(database, start_us..now_us + CLOSURE_US);
     }
 
     /// Continues the closure in the descriptor `header` of `database`, unless it is too old at the quorum time `now_ms`.
     pub fn restore_closure(&mut self, database: DatabaseId, header: &Header, now_ms: u64) {
         if header.closure_time_ms.is_some_and(|time_ms| now_ms < time_ms + MAX_STORED_CLOSURE_AGE_MS) {
-            self.closures.entry(database).or_insert(self.stored_closure_end_us);
+            let end_us = self.stored_closure_end_us;
+            self.closures.entry(database).or_insert(end_us.saturating_sub(CLOSURE_US)..end_us);
         }
     }
 
     pub fn is_closed(&self, database: DatabaseId, now_us: u64) -> bool {
-        !self.closures.is_empty() && self.closures.get(&database).is_some_and(|&end_us| now_us < end_us)
+        !self.closures.is_empty() && self.get_closure_start_us(database, now_us).is_some()
+    }
+
+    /// Returns the time since which `database` has been closed without an interruption.
+    pub fn get_closure_start_us(&self, database: DatabaseId, now_us: u64) -> Option<u64> {
+        self.closures.get(&database).filter(|closure| now_us < closure.end).map(|closure| closure.start)
     }
 
     /// The next database of the name has the same id.
@@ -183,6 +192,6 @@ impl BackupLeases {
         self.databases.retain(|_, leases| leases.iter().any(|lease| lease.expires_at_us > now_us));
         self.partitions.retain(|_, lease| lease.expires_at_us > now_us);
         self.moved_databases.retain(|_, end_us| *end_us > now_us);
-        self.closures.retain(|_, end_us| *end_us > now_us);
+        self.closures.retain(|_, closure| closure.end > now_us);
     }
 }

@@ -366,6 +366,11 @@ pub enum Response {
         /// Whether every backup with a lease has stored the database's last commit.
         is_stored: bool,
     },
+    /// Answers `Close` while the closed database waits for a backup.
+    PendingClosure {
+        /// The leader's monotonic time at which the closure began. It changes whenever the database may have taken a commit.
+        start_us: u64,
+    },
 }
 
 /// The result of an [`Operation`].

@@ -63,6 +63,7 @@ impl Call {
             | Response::Heads(_)
             | Response::FollowedHeads { .. }
             | Response::Closure { .. }
+            | Response::PendingClosure { .. }
             | Response::ReadIndex(_)
             | Response::Incarnation(_)
             | Response::ReadReplicas(_)

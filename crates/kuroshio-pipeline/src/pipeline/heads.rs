@@ -80,11 +80,17 @@ impl Pipeline {
                     self.databases.get(&id).map_or(0, |database| database.get_stamped_sequence());
                 let last_sequence = head.position.sequence.max(stamped_sequence);
                 let is_stored = self.context.backup_leases.close_database(id, name, last_sequence, now_us);
-                if is_stored && self.context.backup_leases.is_closed(id, now_us) {
-                    let (database, context) = self.wake_database(id);
-                    return database.store_closure(last_sequence, waiter, context);
+                match self.context.backup_leases.get_closure_start_us(id, now_us) {
+                    Some(_) if is_stored => {
+                        let (database, context) = self.wake_database(id);
+                        return database.store_closure(last_sequence, waiter, context);
+                    }
+                    Some(start_us) => {
+                        let reply = encode_result(&Ok(Response::PendingClosure { start_us }));
+                        return self.context.gate.send_reply(waiter, reply);
+                    }
+                    None => is_stored,
                 }
-                is_stored
             }
         };
         self.context.gate.send_reply(waiter, encode_closure(is_stored));

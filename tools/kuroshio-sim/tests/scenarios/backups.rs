@@ -128,17 +128,11 @@ fn timeout_of_the_wait_for_backups_restarts_at_the_target_of_a_move() {
     let mut simulation = start_placed_cluster(&[3, 3], 600_000);
     simulation.create_database(NAME, REMOTE, Survive::Zone);
     simulation.run_for(30 * SECOND);
-    let (handle, catalog) = (simulation.get_handle(), simulation.get_catalog(A).unwrap());
+    let catalog = simulation.get_catalog(A).unwrap();
     let source = catalog.get_cached_database(NAME).unwrap().route.shard;
     let region = format!("region-{}", HOME.0);
-    simulation.spawn_task(Some(A), async move {
-        catalog.move_database(NAME, &region, None).await.unwrap();
-        let pass = BackupPass { backup_id: 1, number: 1, stored_number: 0, partition: None };
-        while let Some(record) = catalog.get_cached_database(NAME) {
-            catalog.fetch_heads(&[record], Some(pass)).await;
-            handle.sleep_for(SECOND).await;
-        }
-    });
+    simulation.spawn_task(Some(A), async move { catalog.move_database(NAME, &region, None).await.unwrap() });
+    start_lagging_follower(&mut simulation);
     simulation.wait_until("the source is sealed", |simulation| {
         simulation.list_move_steps().contains(&RarePath::SourceSealed)
     });
@@ -154,6 +148,35 @@ fn timeout_of_the_wait_for_backups_restarts_at_the_target_of_a_move() {
         match select(pin!(time_out_at_target), pin!(deletion)).await {
             Either::Left(((), deletion)) => deletion.await.unwrap(),
             Either::Right((result, _)) => panic!("the wait returned {result:?} within 7 s at the target"),
+        }
+    });
+}
+
+/// The backup never confirms the head, so the wait ends only by its timeout.
+#[test]
+fn timeout_of_the_wait_for_backups_restarts_at_a_new_leader() {
+    let mut simulation = start_placed_cluster(&[3, 3], 600_000);
+    simulation.create_database(NAME, REMOTE, Survive::Zone);
+    simulation.run_for(30 * SECOND);
+    let shard = simulation.get_catalog(A).unwrap().get_cached_database(NAME).unwrap().route.shard;
+    start_lagging_follower(&mut simulation);
+    simulation.run_for(2 * SECOND);
+    let deletion = simulation.spawn_task(Some(A), wait_for_backups(&simulation, A));
+    simulation.run_for(5 * SECOND);
+    simulation.kill_node(simulation.find_leader(shard).unwrap());
+    simulation.run_for(7 * SECOND);
+    assert_eq!(deletion.take_result(), None, "the wait has ended within 7 s at the new leader");
+    simulation.wait_for_task(deletion).unwrap();
+}
+
+/// Starts a backup through node `A` that renews its lease, and never stores a pass.
+fn start_lagging_follower(simulation: &mut Simulation) {
+    let (handle, catalog) = (simulation.get_handle(), simulation.get_catalog(A).unwrap());
+    simulation.spawn_task(Some(A), async move {
+        let pass = BackupPass { backup_id: 1, number: 1, stored_number: 0, partition: None };
+        while let Some(record) = catalog.get_cached_database(NAME) {
+            catalog.fetch_heads(&[record], Some(pass)).await;
+            handle.sleep_for(SECOND).await;
         }
     });
 }
