@@ -434,6 +434,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A move made a restore or an import fail at its end](fixed/move-fails-restore-and-import.md)
 - [The automatic move of a busy database took its nodes to the disk reserve](fixed/move-fills-disk-to-reserve.md)
 - [A move filled the disks of its target](fixed/move-log-fills-target-disks.md)
+- [A move to a shard that had ended a cycle of pointers ended that shard's leader](fixed/move-to-reclaimed-shard-ends-node.md)
 - [A move or a shutdown ended caught-up filtered subscribers with `feed_trimmed`](fixed/move-trims-waiting-filtered-poll.md)
 - [A name that was created again had the deleted rows, after its shard resumed from old disks](fixed/new-database-has-deleted-rows.md)
 - [A database that was created during a first `backup --all` left no time that `restore --all --time` accepted](fixed/new-database-voids-first-backup.md)

@@ -556,8 +556,10 @@ impl Database {
         context: &mut Context,
     ) {
         let (previous, loss_count) = (&self.evaluated.header, context.get_loss_count());
-        // Range deletions slow the store, so an empty database gets none.
-        let is_empty = !previous.is_moving() && previous.state == DatabaseState::Absent;
+        // Range deletions slow the store, so an empty database gets none. A reclaimed pointer has a sequence number, and only
+        // a removal lets the overlay accept a lower one.
+        let is_empty =
+            !previous.is_moving() && previous.state == DatabaseState::Absent && previous.sequence == 0;
         // An earlier source may still have to learn that this shard has continued its copy.
         let lineage = previous.lineage.clone();
         let header =

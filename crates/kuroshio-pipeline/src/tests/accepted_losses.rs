@@ -129,6 +129,19 @@ fn move_skips_only_for_the_losses_of_its_source_and_for_later_ones() {
     }
 }
 
+/// Moves the database away in generation 1, and reclaims its pointer in generation 2.
+fn reclaim_departed_database(host: &mut Host) {
+    let reclaim = MoveStep::Reclaim {
+        previous_generation: 1,
+        previous_residence: Residence::Departed { successor: ShardId(99) },
+        min_revision: 0,
+    };
+    let export = MoveStep::BeginExport { target: ShardId(99) };
+    for (generation, step) in [(1, export), (1, MoveStep::Seal), (1, MoveStep::Release), (2, reclaim)] {
+        call_database(host, DATABASE, Operation::Move { generation, step });
+    }
+}
+
 #[test]
 fn creation_after_a_reclaimed_departure_continues_above_the_lost_copy() {
     for initial_sequence in [0, 1 << 52] {
@@ -138,15 +151,7 @@ fn creation_after_a_reclaimed_departure_continues_above_the_lost_copy() {
         // The departed copy continues after this skip, which its last commit does not show.
         let loss_count = u64::from(initial_sequence == 0);
         (0..loss_count).for_each(|_| accept_loss(&mut host));
-        let reclaim = MoveStep::Reclaim {
-            previous_generation: 1,
-            previous_residence: Residence::Departed { successor: ShardId(99) },
-            min_revision: 0,
-        };
-        let export = MoveStep::BeginExport { target: ShardId(99) };
-        for (generation, step) in [(1, export), (1, MoveStep::Seal), (1, MoveStep::Release), (2, reclaim)] {
-            call_database(&mut host, DATABASE, Operation::Move { generation, step });
-        }
+        reclaim_departed_database(&mut host);
         host.change_epoch(0);
         call_database(
             &mut host,
@@ -157,6 +162,22 @@ fn creation_after_a_reclaimed_departure_continues_above_the_lost_copy() {
         let result = host.execute_operation(build_changes(initial_sequence + 1));
         assert_eq!(get_unknown_reason(&result), Some(UnknownReason::FeedTrimmed));
     }
+}
+
+#[test]
+fn import_begins_after_a_reclaimed_departure() {
+    let config = PipelineConfig { cluster_version: ProtocolVersion::V8, ..Default::default() };
+    let mut host = start_host(config, Default::default());
+    commit_addition(&mut host, DATABASE);
+    reclaim_departed_database(&mut host);
+    host.run_until_idle();
+    let step = MoveStep::BeginImport { source: ShardId(98), source_generation: 2 };
+    let response = call_database(&mut host, DATABASE, Operation::Move { generation: 3, step });
+    host.run_until_idle();
+    assert!(
+        matches!(&response, Response::Move(status) if matches!(status.residence, Residence::Importing { .. })),
+        "{response:?}"
+    );
 }
 
 #[test]
