@@ -122,8 +122,10 @@ pub(crate) enum Body {
         generation: u64,
         last: EntryPosition,
     },
-    /// Answers a `HistoryQuery` whose entry is committed.
-    HistoryConfirmation,
+    /// Answers a `HistoryQuery` whose entry `last` is committed.
+    HistoryConfirmation {
+        last: EntryPosition,
+    },
     /// A serialized `Recover` or `RecoverReply` on its way through a third node. It needs cluster version 8.
     Relay {
         origin: NodeId,
@@ -434,7 +436,7 @@ fn is_body_valid(body: &Body, term: u64) -> bool {
         | Body::Recover(_)
         | Body::MembershipQuery
         | Body::HistoryQuery { .. }
-        | Body::HistoryConfirmation
+        | Body::HistoryConfirmation { .. }
         | Body::Relay { .. }
         | Body::Join { .. } => true,
     }

@@ -148,7 +148,9 @@ impl Replica {
                 });
             }
             Body::HistoryQuery { generation, last } => self.handle_history_query(sender, generation, last),
-            Body::HistoryConfirmation if is_addressed => self.handle_history_confirmation(),
+            Body::HistoryConfirmation { last } if is_addressed => {
+                self.handle_history_confirmation(header.term, last)
+            }
             Body::RetirementQuery { membership, committed } => {
                 self.handle_retirement_query(sender, &membership, committed)
             }
@@ -157,7 +159,7 @@ impl Replica {
             {
                 self.handle_retirement_approval(membership, committed)
             }
-            Body::HistoryConfirmation | Body::RetirementApproval { .. } => {}
+            Body::HistoryConfirmation { .. } | Body::RetirementApproval { .. } => {}
             Body::Heartbeat(heartbeat)
                 if !is_addressed
                     || self.check_recovery_overdue()

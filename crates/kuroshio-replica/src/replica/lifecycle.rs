@@ -4,8 +4,8 @@
 //! new random id that only the next membership version can add, so a delayed message never admits an id twice.
 //! It keeps its log and store, which are valid for a learner whatever was lost from them.
 //!
-//! A replica deletes its data only when a committed membership has retired its id and does not target its node. After
-//! an override that does not suffice (`recovery::retained_data`).
+//! A replica deletes its data only when a committed membership has retired its id and does not target its node, and
+//! a voter has shown that no override separates that membership from the log (`recovery::retained_data`).
 
 use kuroshio_proto::NodeId;
 use kuroshio_storage::{LogRecord, Table, WriteBatch};
@@ -34,8 +34,10 @@ pub(super) struct Lifecycle {
     invitation: Option<Membership>,
     /// Whether the log or the store holds anything of the shard, apart from a tombstone.
     pub has_stored_data: bool,
-    /// The end of the log when a leader confirmed that it has all of it.
+    /// The newest entry of the log that a leader has confirmed to be committed.
     pub confirmed_position: Option<EntryPosition>,
+    /// The version and the term of the last notice in which a voter of the committed membership sent that membership.
+    pub voter_notice: Option<(u64, u64)>,
 }
 
 impl Lifecycle {
@@ -46,6 +48,7 @@ impl Lifecycle {
             invitation: None,
             has_stored_data,
             confirmed_position: None,
+            voter_notice: None,
         }
     }
 
@@ -75,6 +78,9 @@ impl Replica {
         self.adopt_membership(membership.clone());
         self.drop_retired_identity();
         self.record_accepted_loss(term);
+        if membership.version == self.context.history.committed.version && membership.has_voter(sender.id) {
+            self.lifecycle.voter_notice = Some((membership.version, term));
+        }
         if is_invitation && first_version == self.context.history.committed.version + 1 {
             // The sole voters of two overrides may have equal versions, and must not both add one id.
             let has_other_invitation = self.identity.first_version == Some(first_version)
@@ -158,7 +164,7 @@ impl Replica {
         self.identity.first_version.is_none()
             && committed.excludes_node(node)
             && !may_be_member
-            && !self.retains_overridden_data()
+            && !self.awaits_history_confirmation()
             && self.context.clock.time_us >= earliest_us
     }
 

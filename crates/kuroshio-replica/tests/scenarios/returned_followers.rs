@@ -177,3 +177,113 @@ fn voter_whose_entry_was_superseded_before_an_accepted_loss_stays_a_voter() {
     cluster.assert_convergence(&[0, 1, 2]);
     assert_eq!(cluster.get_metrics(former_leader).admission_count, 0);
 }
+
+/// Blocks the links between `index` and each of `others`.
+fn block_links(cluster: &mut Cluster, index: usize, others: &[usize]) {
+    cluster.blocked_links.extend(others.iter().flat_map(|&other| [(index, other), (other, index)]));
+}
+
+#[test]
+fn replaced_follower_keeps_a_lost_commit_if_a_tombstone_reports_its_removal() {
+    for (has_lost_commit, is_finalized) in [(true, false), (true, true), (false, true)] {
+        let (mut cluster, [leader, voter, follower], last) = resume_quorum_from_old_disks(1, has_lost_commit);
+        if is_finalized {
+            cluster.finalize_version();
+        }
+        cluster.set_members(1, &[leader, 3, 4]).unwrap();
+        cluster.wait_until(|cluster| cluster.find_replica(voter).is_none());
+        block_links(&mut cluster, follower, &[leader, 3, 4]);
+        start_nodes(&mut cluster, &[follower]);
+        cluster.blocked_links.clear();
+        cluster.run_for(10 * SECOND);
+        if has_lost_commit {
+            assert_log_kept(&cluster, follower, last);
+        } else {
+            assert!(cluster.find_replica(follower).is_none());
+        }
+    }
+}
+
+/// Overrides the third voter on two images that lack the last commit, which no watermark shows, and replaces it. It stops
+/// `delay_us` after that commit. Asserts that it still has the log after its return.
+fn lose_commit_on_images(delay_us: u64, restart_count: usize, is_finalized: bool) {
+    let (mut cluster, [leader, voter, follower]) = start_shard(1);
+    if is_finalized {
+        cluster.finalize_version();
+    }
+    cluster.run_for(2 * SECOND);
+    let images = [leader, voter].map(|index| (index, cluster.copy_disk(index)));
+    for _ in 0..restart_count {
+        stop_nodes(&mut cluster, &[leader, voter, follower]);
+        resume_without_watermarks(&mut cluster, &[leader, voter, follower], &[]);
+    }
+    cluster.commit_once();
+    cluster.run_for(delay_us);
+    let last = get_last_position(&cluster, follower);
+    cluster.kill_node(follower);
+    images.into_iter().for_each(|(index, image)| cluster.restore_disk(index, image));
+    resume_without_watermarks(&mut cluster, &[leader, voter], &[follower]);
+    cluster.set_members(1, &[leader, voter, 3]).unwrap();
+    cluster.wait_until_ready(&[leader, voter, 3]);
+    start_nodes(&mut cluster, &[follower]);
+    assert_log_kept(&cluster, follower, last);
+}
+
+/// Starts `voters` with an override that skips terms but finds no loss, and commits once.
+fn resume_without_watermarks(cluster: &mut Cluster, voters: &[usize], absent: &[usize]) {
+    for &index in voters {
+        let absent = Vec::from_iter(absent.iter().copied().map(get_node_id));
+        cluster.start_node(index);
+        cluster.call_replica(index, move |replica, now| replica.accept_data_loss(now, &absent));
+    }
+    cluster.wait_until(|cluster| cluster.find_leader().is_some());
+    cluster.commit_once();
+    assert!((1024..TERMS_PER_ACCEPTED_LOSS).contains(&cluster.get_status(voters[0]).term));
+}
+
+#[test]
+fn replaced_follower_keeps_a_commit_that_images_have_lost() {
+    // After the restarts, the lost history has a higher term than the shard.
+    for restart_count in [0, 8] {
+        lose_commit_on_images(2 * SECOND, restart_count, true);
+    }
+}
+
+/// An open bug: see `journal/bugs/open/replaced-node-deletes-unnoticed-loss.md`.
+#[test]
+#[should_panic(expected = "the only copy of an acknowledged commit was deleted")]
+fn replaced_follower_keeps_a_commit_that_images_have_lost_before_the_finalization() {
+    lose_commit_on_images(2 * SECOND, 0, false);
+}
+
+/// An open bug: see `journal/bugs/open/replaced-node-deletes-unnoticed-loss.md`.
+#[test]
+#[should_panic(expected = "the only copy of an acknowledged commit was deleted")]
+fn replaced_follower_keeps_a_commit_that_images_have_lost_and_it_had_only_appended() {
+    lose_commit_on_images(0, 0, true);
+}
+
+#[test]
+fn replaced_leader_with_an_uncommitted_entry_deletes_its_data_after_skipped_terms() {
+    for is_finalized in [false, true] {
+        let (mut cluster, [leader, first, second]) = start_shard(1);
+        if is_finalized {
+            cluster.finalize_version();
+        }
+        stop_nodes(&mut cluster, &[first, second]);
+        let last = get_last_position(&cluster, leader);
+        cluster.send_commit(leader);
+        cluster.run_for(20 * MS);
+        assert!(get_last_position(&cluster, leader) > last);
+        cluster.kill_node(leader);
+        resume_without_watermarks(&mut cluster, &[first, second], &[leader]);
+        cluster.set_members(1, &[first, 3, 4]).unwrap();
+        cluster.wait_until(|cluster| cluster.find_replica(second).is_none());
+        block_links(&mut cluster, leader, &[first, 3, 4]);
+        start_nodes(&mut cluster, &[leader]);
+        assert!(!cluster.get_status(leader).retains_overridden_data);
+        cluster.blocked_links.clear();
+        cluster.run_for(2 * SECOND);
+        assert!(cluster.find_replica(leader).is_none(), "is_finalized is {is_finalized}");
+    }
+}

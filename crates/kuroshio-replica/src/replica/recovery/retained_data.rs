@@ -5,6 +5,14 @@
 //!
 //! A leader has every commit, so an entry that it lacks was never acknowledged. That is false after an accepted loss, which
 //! the leader's term shows. Any entry of the pipeline may then have been acknowledged before the replica learned of its commit.
+//!
+//! A quorum that resumes from old disks begins no generation, so only its term differs. A tombstone has no term, and without
+//! a watermark that shows the loss, the term rises no more than in a restart. So every other retired replica waits too:
+//!
+//! | Cluster version | It deletes its data after |
+//! |---|---|
+//! | 7 | A notice from a voter of the committed membership, whose term shows no accepted loss |
+//! | 8 | Such a notice in the term of its last entry, or the leader's confirmation of its last committed entry |
 
 use kuroshio_proto::{NodeId, ProtocolVersion, TERMS_PER_ACCEPTED_LOSS};
 
@@ -12,15 +20,53 @@ use crate::Replica;
 use crate::entry_log::EntryPosition;
 use crate::membership::Address;
 use crate::message::{Append, Body};
+use crate::term_gaps::SKIPPED_TERM_COUNTS;
 
 impl Replica {
-    pub(in crate::replica) fn retains_overridden_data(&self) -> bool {
-        let awaits_confirmation = self.predates_accepted_loss(self.context.raft.term)
-            && self.lifecycle.confirmed_position != Some(self.context.get_last_position());
-        (self.context.history.overridden.is_some() || awaits_confirmation)
+    /// Returns whether this replica is no member, and has a log that the shard's history is not known to continue.
+    pub(in crate::replica) fn awaits_history_confirmation(&self) -> bool {
+        let last = self.context.get_last_position();
+        let is_continued = |term| match self.context.config.pipeline.cluster_version >= ProtocolVersion::V8 {
+            true => term == last.term,
+            false => !self.predates_accepted_loss(term),
+        };
+        let has_voter_evidence = !self.is_override_known() && self.get_voter_term().is_some_and(is_continued);
+        let is_confirmed = self.context.history.overridden.is_none()
+            && self.lifecycle.confirmed_position >= Some(self.find_queried_entry());
+        !has_voter_evidence
+            && !is_confirmed
             && self.context.history.committed.find_member(self.context.raft.id).is_none()
-            && self.context.get_last_position().index > 0
+            && last.index > 0
             && !self.context.store.is_installing
+    }
+
+    /// Returns whether this replica awaits the confirmation, and has evidence of an override or of skipped terms.
+    pub(in crate::replica) fn retains_overridden_data(&self) -> bool {
+        let last_term = self.context.get_last_position().term;
+        let has_term_gap = self.context.history.committed.excludes_node(self.context.config.node)
+            && self
+                .get_voter_term()
+                .is_some_and(|term| term.abs_diff(last_term) >= SKIPPED_TERM_COUNTS.start);
+        (self.is_override_known() || has_term_gap) && self.awaits_history_confirmation()
+    }
+
+    fn is_override_known(&self) -> bool {
+        self.context.history.overridden.is_some() || self.predates_accepted_loss(self.context.raft.term)
+    }
+
+    /// Returns the term in which a voter of the committed membership has last sent that membership.
+    fn get_voter_term(&self) -> Option<u64> {
+        let (version, term) = self.lifecycle.voter_notice?;
+        (version == self.context.history.committed.version).then_some(term)
+    }
+
+    /// Returns the entry that a leader must confirm before this replica deletes its data.
+    fn find_queried_entry(&self) -> EntryPosition {
+        if self.is_override_known() {
+            self.context.get_last_position()
+        } else {
+            self.find_last_committed_entry()
+        }
     }
 
     /// Returns whether the operator has accepted a loss of commits between the last entry of the log and `term`.
@@ -28,7 +74,7 @@ impl Replica {
         self.context.get_last_position().term / TERMS_PER_ACCEPTED_LOSS < term / TERMS_PER_ACCEPTED_LOSS
     }
 
-    /// Stores the `term` of a membership notice in a retired replica, if only that term shows an accepted loss. A quorum that
+    /// Stores the `term` of a notice or a confirmation in a retired replica, if only that term shows an accepted loss. A quorum that
     /// resumes from old disks begins no generation.
     pub(in crate::replica) fn record_accepted_loss(&mut self, term: u64) {
         if self.identity.first_version.is_none()
@@ -65,14 +111,18 @@ impl Replica {
             .is_some_and(|(term, _)| term < protected.term || self.predates_accepted_loss(term))
     }
 
-    pub(in crate::replica) fn handle_history_confirmation(&mut self) {
-        self.context.history.overridden = None;
-        self.lifecycle.confirmed_position = Some(self.context.get_last_position());
+    pub(in crate::replica) fn handle_history_confirmation(&mut self, term: u64, last: EntryPosition) {
+        // The query may precede the evidence of an override, and then names too early an entry.
+        self.record_accepted_loss(term);
+        if last == self.find_queried_entry() {
+            self.context.history.overridden = None;
+            self.lifecycle.confirmed_position = Some(last);
+        }
     }
 
     pub(in crate::replica) fn send_history_query(&mut self, node: NodeId) {
-        let (committed, last) = (&self.context.history.committed, self.context.get_last_position());
-        if self.retains_overridden_data()
+        let (committed, last) = (&self.context.history.committed, self.find_queried_entry());
+        if self.awaits_history_confirmation()
             && committed.excludes_node(self.context.config.node)
             && self.context.config.pipeline.cluster_version >= ProtocolVersion::V8
         {
@@ -93,7 +143,11 @@ impl Replica {
             && !self.context.lacks_second_voter()
             && !self.context.lacks_position(last)
         {
-            self.context.outbox.send_message(sender, self.context.raft.term, &Body::HistoryConfirmation);
+            self.context.outbox.send_message(
+                sender,
+                self.context.raft.term,
+                &Body::HistoryConfirmation { last },
+            );
         }
     }
 }
