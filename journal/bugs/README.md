@@ -18,6 +18,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A string id from a backup of `08ba9a9b` or earlier does not return its outcome after a restore](open/earlier-backup-lacks-outcomes.md)
 - [Deno before 2.7.14 can send the token of a loopback URL to `HTTP_PROXY`](open/earlier-deno-proxies-loopback-token.md)
 - [Through a gateway of `3fea47d4`, `restore --keep-tokens` can rebind another tenant's imported token after a loss of the catalog](open/earlier-gateway-rebinds-imported-token.md)
+- [A leader on `3fea47d4` with a truncated log admits a node that returns with lost commits](open/earlier-leader-admits-returned-node.md)
 - [An erasure by `3fea47d4` drops a pop's destination, so a later erasure leaves the entry](open/earlier-leader-drops-pop-destination.md)
 - [Copies and backups that earlier releases made of their own restores have wrong request records](open/earlier-releases-leave-wrong-records.md)
 - [A cluster that an earlier release configured with a round-trip time of 2,000 ms or more can fail to create and move databases](open/earlier-rtt-stops-catalog.md)
@@ -55,6 +56,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Until `cluster finalize`, a purge and an erasure leave the claimed entries of their range](open/purge-leaves-claimed-entries-until-finalize.md)
 - [Concurrent `delete_range` bundles over long keys sometimes exceed `memory_mib`](open/range-deletes-still-exceed-memory.md)
 - [A member whose row an earlier release removed still counts in the ranks below it](open/removed-member-counts-in-ranks.md)
+- [After a loss that no watermark shows, a returning node can delete the last copy of commits](open/replaced-node-deletes-unnoticed-loss.md)
 - [A shard waits for an operator if one of its two voters restarts while the other returns with an empty disk](open/restart-beside-empty-disk-stops-shard.md)
 - [A client of one node's address gets errors during a rolling restart](open/restart-refuses-direct-client.md)
 - [Until `cluster finalize`, one of two voters that crashes waits for a learner beyond a cut link](open/restart-waits-for-cut-learner-until-finalize.md)
@@ -560,6 +562,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A replaced machine was accepted by a peer that could not resolve the node's address](fixed/replaced-machine-accepted-without-dns.md)
 - [A replaced machine that returned confirmed a revocation for its successor](fixed/replaced-machine-confirms-revocation.md)
 - [A replaced machine confirmed a revocation through a peer that never reached its successor](fixed/replaced-machine-hides-successor.md)
+- [A replaced node deleted lost commits if it saw no sign of the override](fixed/replaced-node-deletes-lost-commits.md)
 - [The survivor of two voters named a replacement that it could no longer add](fixed/replacement-version-precedes-sync.md)
 - [A purge that a move replayed freed nothing on the target](fixed/replayed-purge-frees-nothing.md)
 - [A replica returned to the full node that had given it up](fixed/replica-returns-to-full-node.md)
