@@ -89,6 +89,19 @@ the space of a flush that had begun before the next measurement, which is a [lim
 It recurred under load. The probable cause is that the node saw the disk pass its reserve during the slow allocation of the foreign file, and began a flush that still fit.
 The test now pauses the node during that allocation.
 
+## Unresolved leads about `554532f3`
+
+Model-run tests saw or read these, and nobody has reproduced them. None showed a lost commit or a wrong answer.
+
+| Lead | State |
+|---|---|
+| After an accepted loss, a voter that returns to its original disk replaces its id again and again, and its shard commits nothing | Seen once. `status` names the node, and the shard resumes when it is erased |
+| A snapshot replaces a returned member's entry that an append may not replace | By reading. The leader removed the absent member 350 ms after the override in every run |
+| After an override, `status` passes for up to 12 s before it names the missing databases | Seen several times. A new leader reports them after `MISSING_REPORT_DELAY_US` |
+| `cluster select-copy` is refused for about 60 s while a move targets the shard of the other copy | It then succeeded for 24 of 24 databases |
+| A follower warns that a backup may lack its last commits, although it has them | 2 of 260 deletions; not traced |
+| `restore` reports no complete backup if its first request gets an empty 404 | It changes nothing, but the message misleads |
+
 ## Failing seeds at `3ef14deb`
 
 Of the simulator's seeds 3,000 to 12,999, two fail. Neither is a wrong answer.
