@@ -59,6 +59,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [After a loss that no watermark shows, a returning node can delete the last copy of commits](open/replaced-node-deletes-unnoticed-loss.md)
 - [A shard waits for an operator if one of its two voters restarts while the other returns with an empty disk](open/restart-beside-empty-disk-stops-shard.md)
 - [A client of one node's address gets errors during a rolling restart](open/restart-refuses-direct-client.md)
+- [After a restart of all nodes, `status` reports detours to their own regions](open/restart-reports-local-detours.md)
 - [Until `cluster finalize`, one of two voters that crashes waits for a learner beyond a cut link](open/restart-waits-for-cut-learner-until-finalize.md)
 - [After a restore, an earlier UUIDv7 gets `request_id_expired` within its retention](open/restore-expires-earlier-uuids.md)
 - [A restore starts below a source whose skip it cannot see](open/restore-starts-below-unseen-skip.md)

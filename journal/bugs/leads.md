@@ -100,7 +100,10 @@ Model-run tests saw or read these, and nobody has reproduced them. None showed a
 | After an override, `status` passes for up to 12 s before it names the missing databases | Seen several times. A new leader reports them after `MISSING_REPORT_DELAY_US` |
 | `cluster select-copy` is refused for about 60 s while a move targets the shard of the other copy | It then succeeded for 24 of 24 databases |
 | A follower warns that a backup may lack its last commits, although it has them | 2 of 260 deletions; not traced |
+| After an outage, a gateway in a region without a member keeps a slower relay for at least 48 s | Seen in 2 of 4 outages. It fits the 60 s for which a stalled hop is avoided, but its end was not observed |
 | `restore` reports no complete backup if its first request gets an empty 404 | It changes nothing, but the message misleads |
+
+One lead is refuted. A load's repeated bundle that has waited for memory is refused, but with `unavailable`, and its retry gets the outcome (`copy_of_a_load_that_has_waited_for_memory_can_be_repeated`).
 
 ## Failing seeds at `3ef14deb`
 

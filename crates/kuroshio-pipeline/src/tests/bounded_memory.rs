@@ -159,6 +159,32 @@ fn retransmissions_share_a_reservation_and_a_waiting_copy_is_never_executed_agai
 }
 
 #[test]
+fn copy_of_a_load_that_has_waited_for_memory_can_be_repeated() {
+    let mut host =
+        start_host(PipelineConfig::default(), DatabaseSettings { load_id: Some(7), ..Default::default() });
+    let mut commit_in_load = |checks: Vec<Check>, mutations| {
+        let load_check = Check::Versionstamp { key: transfer::build_load_key(7), expected: None };
+        Operation::new_commit(
+            host.generate_id(),
+            Bundle { checks: [vec![load_check], checks].concat(), mutations },
+        )
+    };
+    let write = commit_in_load(Vec::new(), vec![build_set(key!["save"], VALUE_BYTES, None)]);
+    let commit =
+        commit_in_load(vec![Check::Versionstamp { key: key!["save"], expected: None }], vec![build_add()]);
+    host.execute_operation(write).unwrap();
+    let mut reservation = host.budget.get_result_budget().create_reservation(None);
+    reservation.force_bytes(reservation.get_budget().get_max_bytes());
+    let [first_token, copy_token] = [(); 2].map(|()| host.send_request(DATABASE, commit.clone()));
+    host.run_until_idle();
+    drop(reservation);
+    host.run_until_idle();
+    assert_eq!(get_unknown_reason(&host.replies[&copy_token]), Some(UnknownReason::Unavailable));
+    let outcome = host.execute_operation(commit);
+    assert!(outcome.is_ok() && outcome == host.replies[&first_token]);
+}
+
+#[test]
 fn few_databases_sweep_large_outcomes_at_once() {
     let mut host = start_filled_host(0);
     let databases = Vec::from_iter((10..22).map(|offset| DatabaseId(DATABASE.0 + offset)));
