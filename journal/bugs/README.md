@@ -492,6 +492,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A retry that waited at a paused node executed in a later database](fixed/paused-node-passes-string-id-fence.md)
 - [With one paused node, a deletion discarded commits that running followers lacked](fixed/paused-node-voids-backup-wait.md)
 - [A snapshot that was paused at the disk reserve never ended, so deleting the database freed nothing](fixed/paused-snapshot-pins-deleted-data.md)
+- [The test of a voter's snapshot failed if its paused voter was removed](fixed/paused-voter-is-removed-in-disk-tests.md)
 - [Past bursts on connections with an event stream fill their token's share](fixed/permanent-streams-keep-tables.md)
 - [Before `cluster finalize`, `status` passed while two shards forwarded a database to each other](fixed/pointer-cycle-passes-status.md)
 - [A read token with several databases filled a node's router](fixed/polls-exhaust-router.md)

@@ -225,7 +225,7 @@ Three earlier reproductions had set-ups that failed. Repaired copies ran on a re
 | `force-recovery` on an old disk | The command now refuses that disk | No read is answered until the current disk returns, and then all commits are there. If the absent node returns beside an empty disk, the shard [waits for an operator](../bugs/open/restart-beside-empty-disk-stops-shard.md), as in the control, and gives no stale read |
 | A node on a clone of a sole voter | A cluster of one node cannot grow | With three nodes, the clone does not start, and no commit is lost |
 
-`snapshot_does_not_fill_the_disk_of_a_voter` failed once, at a load of 230 on 32 cores. It paused its follower for so long that an idle shard removed it, and a learner gets no space of the reserve; it is unchanged.
+`snapshot_does_not_fill_the_disk_of_a_voter` failed once, at a load of 230 on 32 cores. It paused its follower for so long that an idle shard removed it, and a learner gets no space of the reserve. It was [fixed later](../bugs/fixed/paused-voter-is-removed-in-disk-tests.md).
 The upgrade test read the metrics of a node that all peers refuse, which now serves only its health gauges. It reads them after that node's upgrade instead. A first guess, a late token lease, was wrong.
 `lost_object_is_named_although_the_manifest_does_not_count_it` removes all objects of a run, because the last one may have no commit. The next section reviews both.
 

@@ -186,6 +186,10 @@ pub struct TestingConfig {
     /// Makes the node state the next protocol version, so that one program can test a rolling upgrade. It is off because a
     /// cluster that is finalized with it can never run without it; turn it on only in tests (`journal/decisions/rolling-upgrades.md`).
     pub emulate_next_version: bool,
+    /// Replaces the timeouts after which a leader removes a member that is silent or whose connection was reset, so that a
+    /// paused node stays a voter. It is unset because a dead voter blocks the restart of another one; set it only in tests
+    /// (`journal/bugs/fixed/paused-voter-is-removed-in-disk-tests.md`).
+    pub member_timeout_ms: Option<u32>,
     /// The delay and loss of packets to other regions.
     pub network: Option<Emulation>,
 }

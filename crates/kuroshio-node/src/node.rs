@@ -263,6 +263,7 @@ fn build_core_config(
 ) -> CoreConfig {
     let defaults = CoreConfig::new(id, disk, rand::random());
     let (tuning, snapshot_mib_per_s) = (config.tuning.clone(), config.placement.snapshot_mib_per_s);
+    let member_timeout_us = config.testing.member_timeout_ms.map(|ms| u64::from(ms) * 1000);
     CoreConfig {
         router: RouterConfig { max_pending_bytes: memory.router_bytes, ..config.routing },
         read_offload: config.read_offload,
@@ -278,6 +279,10 @@ fn build_core_config(
                 .map_or(config.pipeline.max_database_job_count, NonZeroUsize::get);
             config.apply_interval_us =
                 tuning.apply_interval_ms.map_or(config.apply_interval_us, |ms| u64::from(ms) * 1000);
+            if let Some(timeout_us) = member_timeout_us {
+                config.timing.silent_member_timeout_us = timeout_us;
+                config.timing.reset_member_timeout_us = timeout_us;
+            }
         }),
         ..defaults
     }

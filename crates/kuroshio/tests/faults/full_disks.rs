@@ -14,6 +14,9 @@ use tokio::time::sleep;
 use crate::common::{SmallFileSystem, TestCluster, WAIT_TIMEOUT, expect_commit, wait_until};
 use crate::ledger::DATABASE_NAME;
 
+/// Keeps a paused follower a voter. After a removal it would return as a learner, which may not use the disk reserve.
+const MEMBER_TIMEOUT_FLAG: &str = "--set=testing.member_timeout_ms = 3600000";
+
 struct Fixture {
     cluster: TestCluster,
     /// It is reached through the leader.
@@ -42,7 +45,7 @@ impl Fixture {
         [mount_disk(&mut self.cluster, &self.other).await, mount_disk(&mut self.cluster, &self.leader).await]
     }
 
-    /// Makes the absent node need a snapshot before it stops being a voter. A full disk retains no log for it.
+    /// Makes the absent node need a snapshot. A full disk retains no log for it.
     async fn truncate_logs(&self, sources: [(&str, &SmallFileSystem); 2]) {
         // They exceed the buffers of the connection.
         write_bundles(&self.database, 0..20).await;
@@ -186,7 +189,7 @@ async fn write_bundles(database: &Database, indexes: Range<u32>) {
 #[tokio::test]
 async fn uncommitted_entries_do_not_fill_the_disk_of_a_voter() {
     let fixture @ Fixture { cluster, database, follower, other, disk, .. } =
-        &Fixture::start(&["--set=memory_mib = 4096"]).await;
+        &Fixture::start(&[MEMBER_TIMEOUT_FLAG, "--set=memory_mib = 4096"]).await;
     fixture.fill_disk(40).await;
     cluster.signal_node(follower, Signal::STOP);
     expect_commit(database.commit(BundleBuilder::new().set_value(key!["probe"], Value::Int(1))).await);
@@ -205,12 +208,16 @@ async fn uncommitted_entries_do_not_fill_the_disk_of_a_voter() {
 
 #[tokio::test]
 async fn snapshot_does_not_fill_the_disk_of_a_voter() {
-    let mut fixture = Fixture::start(&[]).await;
+    let mut fixture = Fixture::start(&[MEMBER_TIMEOUT_FLAG]).await;
     let [other_disk, leader_disk] = fixture.mount_source_disks().await;
     write_bundles(&fixture.database, 0..60).await;
     fixture.fill_disk(60).await;
     fixture.cluster.signal_node(&fixture.follower, Signal::STOP);
     fixture.truncate_logs([(&fixture.other, &other_disk), (&fixture.leader, &leader_disk)]).await;
+    // The pause exceeds the default timeout of a silent member in every run, not only on a slow machine.
+    sleep(Duration::from_secs(10)).await;
+    let replicas = fixture.cluster.read_status(&fixture.leader).await.replicas;
+    assert!(replicas.iter().all(|replica| replica.voters.contains(&fixture.follower)), "{replicas:?}");
     fixture.cluster.signal_node(&fixture.follower, Signal::CONT);
     // The snapshot fits only once the space of the voter's old copy has returned.
     fixture.wait_for_log_line(&fixture.follower, "installed a snapshot").await;
@@ -219,7 +226,7 @@ async fn snapshot_does_not_fill_the_disk_of_a_voter() {
 
 #[tokio::test]
 async fn abandoned_snapshot_does_not_flush_without_space() {
-    let mut fixture = Fixture::start(&["--set=memory_mib = 4096"]).await;
+    let mut fixture = Fixture::start(&[MEMBER_TIMEOUT_FLAG, "--set=memory_mib = 4096"]).await;
     let [other_disk, leader_disk] = fixture.mount_source_disks().await;
     // The memtables and the tail of the history hold these rows.
     fixture.fill_neighbor(&fixture.create_neighbor(false).await, 30).await;
@@ -241,7 +248,7 @@ async fn abandoned_snapshot_does_not_flush_without_space() {
 
 #[tokio::test]
 async fn removals_succeed_after_a_catch_up_below_the_reserve() {
-    let fixture @ Fixture { cluster, database, follower, .. } = &Fixture::start(&[]).await;
+    let fixture @ Fixture { cluster, database, follower, .. } = &Fixture::start(&[MEMBER_TIMEOUT_FLAG]).await;
     write_bundles(database, 0..60).await;
     fixture.fill_disk(70).await;
     cluster.signal_node(follower, Signal::STOP);
@@ -271,7 +278,8 @@ async fn removals_and_reads_of_expired_keys_succeed_beside_a_foreign_file() {
 
 #[tokio::test]
 async fn deletion_reaches_a_voter_without_space_for_its_backlog() {
-    let fixture @ Fixture { cluster, database, follower, disk, .. } = &Fixture::start(&[]).await;
+    let fixture @ Fixture { cluster, database, follower, disk, .. } =
+        &Fixture::start(&[MEMBER_TIMEOUT_FLAG]).await;
     let neighbor = fixture.create_neighbor(true).await;
     fixture.fill_neighbor(&neighbor, 60).await;
     fixture.fill_disk(40).await;
@@ -322,7 +330,7 @@ async fn node_starts_twice_on_a_disk_that_a_foreign_file_has_filled() {
 
 #[tokio::test]
 async fn status_names_a_database_before_it_outgrows_the_disk_of_a_follower() {
-    let Fixture { cluster, database, leader, follower, other, .. } = &Fixture::start(&[]).await;
+    let Fixture { cluster, database, follower, other, .. } = &Fixture::start(&[]).await;
     let expected = format!("and {follower} can store at most");
     let has_notice = async || {
         let (_, status) = cluster.send_request(other, "GET", "/v1/cluster/status", None).await;
@@ -331,7 +339,8 @@ async fn status_names_a_database_before_it_outgrows_the_disk_of_a_follower() {
     };
     write_bundles(database, 0..1).await;
     wait_until("the leader reports the size", async || {
-        cluster.read_status(leader).await.largest_databases.values().any(|size| size.stored_bytes > 0)
+        let status = cluster.read_status(&cluster.find_leader(DATABASE_NAME).await).await;
+        status.largest_databases.values().any(|size| size.stored_bytes > 0)
     })
     .await;
     assert!(!has_notice().await);
