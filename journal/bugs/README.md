@@ -226,6 +226,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [The `Exchange` streams of one token stalled a node's event loops](fixed/exchange-streams-starve-event-loops.md)
 - [One large `delete_range` on a slow link stops another shard's database for 20 s](fixed/expansion-budget-blocks-other-database.md)
 - [Expired keys kept a low disk full, and `delete_range` did not remove them](fixed/expired-keys-cannot-be-deleted.md)
+- [Strong reads of expiring keys kept a closed database committing](fixed/expired-reads-defeat-backup-wait.md)
 - [Each strong read of an expired key wrote its own entry to a full disk](fixed/expired-reads-take-space-of-deletions.md)
 - [Connections of expired tokens stayed protected](fixed/expired-token-keeps-connections.md)
 - [Keys that expired at the disk reserve stopped all replicas](fixed/expiry-fills-low-disk.md)

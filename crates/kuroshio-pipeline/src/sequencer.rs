@@ -94,6 +94,8 @@ pub(crate) enum GatedOutput {
     Expired(RequestIndex),
     Status(Query),
     RepeatedRead(Query),
+    /// The read needs a system bundle, but a deletion has closed the database.
+    ClosedRead(Query),
     /// See [`Input::Closure`].
     Closure(u64, Waiter),
 }
@@ -384,6 +386,13 @@ impl Sequencer {
     }
 
     fn sequence_expiry(&mut self, keys: Vec<Key>, queries: Vec<Query>, cut: &mut Cut<'_>) -> CutStep {
+        // The keys of a maintenance run have no query. Such a run began before the closure, and no further one begins.
+        if !queries.is_empty()
+            && cut.context.backup_leases.is_closed(cut.database, cut.context.now.monotonic_us)
+        {
+            cut.batch.outputs.extend(queries.into_iter().map(GatedOutput::ClosedRead));
+            return CutStep::Continue;
+        }
         // Any bundle advances the commit time.
         let needs_bundle = self.header.is_active() && (!keys.is_empty() || cut.batch.bundles.is_empty());
         cut.batch.outputs.extend(queries.into_iter().map(GatedOutput::RepeatedRead));

@@ -12,7 +12,7 @@
 use bytes::Bytes;
 use kuroshio_budget::DiskPriority;
 use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_OUTPUT_BYTES, MAX_RANGE_KEY_COUNT};
-use kuroshio_proto::{Mutation, Outcome, RejectionReason, RequestId, Response, Versionstamp};
+use kuroshio_proto::{Mutation, Outcome, RejectionReason, RequestId, Response, UnknownReason, Versionstamp};
 use kuroshio_storage::StorageError;
 
 use super::Database;
@@ -31,7 +31,7 @@ use crate::format::entry::{BatchKind, DatabasePosition, append_write};
 use crate::format::layout::Section;
 use crate::format::request_record::{RequestRecord, get_charged_bytes};
 use crate::format::row_bounds::RowBounds;
-use crate::gate::{Query, encode_request_id_expired, encode_result};
+use crate::gate::{Query, encode_request_id_expired, encode_result, encode_unknown};
 use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, ExpiryGrant, Floors, compute_expiry_delay_ms};
 use crate::overlay::Overlay;
 use crate::quorum_time::BatchTime;
@@ -755,6 +755,15 @@ impl Database {
                     self.answer_query(query, reply, context);
                 }
                 GatedOutput::RepeatedRead(query) => self.queue_query(query),
+                GatedOutput::ClosedRead(query) => {
+                    let message = "a strong read of a newly expired key needs a commit, but the deletion of the database waits \
+                                   for a backup";
+                    self.answer_query(
+                        query,
+                        encode_unknown(UnknownReason::Unavailable, message.to_owned()),
+                        context,
+                    );
+                }
                 GatedOutput::Closure(sequence, waiter) => self.confirm_closure(sequence, waiter, context),
             }
         }

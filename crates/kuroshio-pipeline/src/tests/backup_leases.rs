@@ -42,6 +42,25 @@ fn start_default_host() -> Host {
 }
 
 #[test]
+fn strong_read_of_an_expired_key_keeps_the_head_of_a_closed_database() {
+    let mut host = start_default_host();
+    let build_read = |key| Operation::Read(ReadRequest { keys: vec![key], ..ReadRequest::default() });
+    host.follow_head(1, 10, 0);
+    assert_eq!(host.try_commit(build_set(key!["lock"], 1, Some(Expiry::AfterMs(100)))), None);
+    assert!(!host.close_revision(1));
+    host.advance_time(2000);
+    let result = host.execute_operation(build_read(key!["lock"]));
+    assert_eq!(host.follow_head(1, 20, 10), (1, true));
+    assert_eq!(get_unknown_reason(&result), Some(UnknownReason::Unavailable));
+    host.execute_operation(build_read(key!["other"])).unwrap();
+    // The deletion has not arrived.
+    host.advance_time(3000);
+    let result = host.execute_operation(build_read(key!["lock"]));
+    assert!(matches!(&result, Ok(Response::Read(read)) if read.entries == [None]), "{result:?}");
+    assert_eq!(host.budget.get_in_flight_bytes(), 0);
+}
+
+#[test]
 fn closed_database_keeps_its_head_until_every_backup_has_stored_it() {
     let mut host = start_default_host();
     assert!(host.close_revision(1));
