@@ -59,7 +59,9 @@ KUROSHIO_URL='' start_stage rust-packages chrt --idle 0 scripts/test-rust-packag
 
 run_stage known-issues scripts/run-known-issues.py --check-list
 if measure_stage build cargo test --workspace --locked --no-run; then
-    KUROSHIO_PROGRAM=$program start_stage typescript scripts/test-typescript.sh
+    # Like the exclusive group of .config/nextest.toml, it permits no refusal, so nothing else may take its CPU time.
+    backlog_test=build/sdk/typescript/test/backlogs.test.js
+    KUROSHIO_PROGRAM=$program KUROSHIO_SKIPPED_TEST=$backlog_test start_stage typescript scripts/test-typescript.sh
     # A small machine has too few cores for the clusters of two stages.
     (($(nproc) >= 24)) || wait_for_stages typescript
     run_stage rust-tests cargo nextest run --workspace --locked --filterset 'not group(exclusive)'
@@ -67,6 +69,7 @@ if measure_stage build cargo test --workspace --locked --no-run; then
     KUROSHIO_PROGRAM=$program run_stage generated-clients scripts/test-generated-clients.sh
     wait_for_stages "${!background_pids[@]}"
     run_stage exclusive-tests cargo nextest run --workspace --locked --filterset 'group(exclusive)'
+    KUROSHIO_PROGRAM=$program run_stage exclusive-typescript env --chdir=sdk/typescript node --test --test-reporter=spec "$backlog_test"
 else
     exit_code=1
     wait_for_stages "${!background_pids[@]}"

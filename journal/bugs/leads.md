@@ -82,6 +82,11 @@ the task that generates the load, so `wait_for_commits` then times out whether o
   field of the current SDK's `DatabaseDefinition`. The path table, the disk budget and token fences were not bisected.
 - **Again** at `54cfd953`, with a load average of 110 on 32 cores: thousands of calls were `Overloaded` after 2.5 s, which fits the probable cause.
 
+## Unresolved: `a burst of 100000 commits completes whole` on a saturated machine
+
+At `0cc622d4`, with a load average of about 140 on 32 cores, some calls of this TypeScript test ended as `overloaded`. It then passed 8 of 8 runs at a load of 100. The failure was not traced.
+Starved nodes are the probable cause, since they are a real overload. The suite now runs that file alone, like its Rust counterpart; its assertions are unchanged.
+
 ## Resolved: `flush_waits_while_a_foreign_file_has_taken_its_space` on a saturated machine
 
 At `b75f352b` the node once logged `No space left on device`. Six later model-run trials passed. The log of the failure was not examined. The foreign file may have taken
@@ -99,8 +104,10 @@ Model-run tests saw or read these, and nobody has reproduced them. None showed a
 | A snapshot replaces a returned member's entry that an append may not replace | By reading. The leader removed the absent member 350 ms after the override in every run |
 | After an override, `status` passes for up to 12 s before it names the missing databases | Seen several times. A new leader reports them after `MISSING_REPORT_DELAY_US` |
 | `cluster select-copy` is refused for about 60 s while a move targets the shard of the other copy | It then succeeded for 24 of 24 databases |
-| A follower warns that a backup may lack its last commits, although it has them | 2 of 260 deletions; not traced |
+| A follower warns that a backup may lack its last commits, although it has them | 2 of 260 deletions, and 12 of 117 beside moves between distant regions; not traced |
 | After an outage, a gateway in a region without a member keeps a slower relay for at least 48 s | Seen in 2 of 4 outages. It fits the 60 s for which a stalled hop is avoided, but its end was not observed |
+| At 400 kbit/s with 5% loss, a follower alternates between regions and repeats a page | Seen in 2 of 5 runs. One had not stored 1 MB after 60 s |
+| With 3,000 pollers of large limits, about 500 got no page for over 8 s, beside retryable refusals | The test's client was probably saturated |
 | `restore` reports no complete backup if its first request gets an empty 404 | It changes nothing, but the message misleads |
 
 One lead is refuted. A load's repeated bundle that has waited for memory is refused, but with `unavailable`, and its retry gets the outcome (`copy_of_a_load_that_has_waited_for_memory_can_be_repeated`).
