@@ -31,7 +31,7 @@ const READ_AHEAD_PAGE_COUNT: usize = 5;
 /// The use of the budget for pages up to which a page is retained, and up to which a fetch starts. Streams and relays need the rest.
 const MAX_RETENTION_PERCENT: usize = 40;
 const MAX_FETCH_PERCENT: usize = 50;
-/// The most fetches of one limit class for a feed, which every read scans, and for the node.
+/// The most fetches of one limit class for a feed, which every read scans, and for all local or all distant feeds.
 const MAX_FEED_FETCH_COUNT: usize = 64;
 const MAX_NODE_FETCH_COUNT: usize = 1024;
 /// The part of those counts up to which pages are read ahead.
@@ -107,6 +107,7 @@ struct Fetch {
     limit: u32,
     /// The `limit` of the read that started the fetch. A page that is read ahead may request fewer events, because of their size.
     reader_limit: u32,
+    is_distant: bool,
     result: Shared<oneshot::Receiver<PageResult>>,
 }
 
@@ -148,8 +149,8 @@ impl Fetch {
 pub(crate) struct Backlog {
     fetches: HashMap<FeedId, Vec<Fetch>, FixedState>,
     fetch_count: u64,
-    /// The number of `fetches` by the class of their `reader_limit`.
-    class_counts: [usize; LIMIT_CLASS_COUNT],
+    /// The number of `fetches` by `is_distant`, and by the class of their `reader_limit`.
+    class_counts: [[usize; LIMIT_CLASS_COUNT]; 2],
 }
 
 impl Backlog {
@@ -160,7 +161,7 @@ impl Backlog {
     fn remove_fetches(&mut self, feed: FeedId, is_removed: impl Fn(&Fetch) -> bool) {
         let Some(fetches) = self.fetches.get_mut(&feed) else { return };
         for fetch in fetches.extract_if(.., |fetch| is_removed(fetch)) {
-            self.class_counts[get_limit_class(fetch.reader_limit)] -= 1;
+            self.class_counts[usize::from(fetch.is_distant)][get_limit_class(fetch.reader_limit)] -= 1;
         }
         if fetches.is_empty() {
             self.fetches.remove(&feed);
@@ -168,11 +169,12 @@ impl Backlog {
     }
 
     /// Returns the number of further fetches for readers with `limit` that fit in `percent` of the maximum counts.
-    fn count_free_fetches(&self, feed: FeedId, limit: u32, percent: usize) -> usize {
+    fn count_free_fetches(&self, feed: FeedId, is_distant: bool, limit: u32, percent: usize) -> usize {
         let class = get_limit_class(limit);
         let fetches = self.iter_fetches(feed).filter(|fetch| get_limit_class(fetch.reader_limit) == class);
         let free_count = (MAX_FEED_FETCH_COUNT * percent / 100).saturating_sub(fetches.count());
-        free_count.min((MAX_NODE_FETCH_COUNT * percent / 100).saturating_sub(self.class_counts[class]))
+        let node_count = self.class_counts[usize::from(is_distant)][class];
+        free_count.min((MAX_NODE_FETCH_COUNT * percent / 100).saturating_sub(node_count))
     }
 
     /// Returns the longest page that has the event at `after` and ends before the feed, so that its reader is catching up.
@@ -213,6 +215,10 @@ impl FeedHub {
         Ok((builder.page, is_complete && page.is_last))
     }
 
+    fn is_distant(&self, feed: FeedId) -> bool {
+        feed.route.shard.get_region() != self.node.get_region()
+    }
+
     /// Returns the number of pages of all backlogs that are retained or in flight.
     pub fn count_backlog_pages(&self) -> usize {
         self.backlog.lock().fetches.values().map(Vec::len).sum()
@@ -221,7 +227,8 @@ impl FeedHub {
     /// Fetches the pages of up to `limit` events that follow `after` in a feed of another region, as far as the budget
     /// permits. Returns whether [`Self::read_backlog`] will find the first.
     pub fn read_ahead(self: &Arc<Self>, feed: FeedId, after: FeedPosition, limit: u32) -> bool {
-        if feed.route.shard.get_region() == self.node.get_region() {
+        let is_distant = self.is_distant(feed);
+        if !is_distant {
             return false;
         }
         let count_free_pages = |backlog: &Backlog| {
@@ -229,6 +236,7 @@ impl FeedHub {
             let free_bytes = max_bytes.saturating_sub(self.memory.pages.get_reserved_bytes());
             (free_bytes / RESERVED_FEED_PAGE_BYTES).min(backlog.count_free_fetches(
                 feed,
+                is_distant,
                 limit,
                 MAX_READ_AHEAD_PERCENT,
             ))
@@ -290,7 +298,7 @@ impl FeedHub {
                 let usable = usable.filter(|fetch| fetch.may_continue(after) && fetch.satisfies_limit(limit));
                 match usable.min_by_key(|fetch| fetch.id).cloned() {
                     Some(fetch) => fetch,
-                    None if backlog.count_free_fetches(feed, limit, 100) == 0 => {
+                    None if backlog.count_free_fetches(feed, self.is_distant(feed), limit, 100) == 0 => {
                         let message =
                             format!("the node has the maximum number of feed pages for limit {limit}");
                         return Err(Unknown::new(UnknownReason::Overloaded, message).into());
@@ -336,9 +344,10 @@ impl FeedHub {
             hub.backlog.lock().remove_fetches(feed, |fetch| fetch.id == id);
         };
         self.host.spawn_task(run_fetch.boxed());
-        let fetch = Fetch { id, start, limit, reader_limit, result: receiver.shared() };
+        let is_distant = self.is_distant(feed);
+        let fetch = Fetch { id, start, limit, reader_limit, is_distant, result: receiver.shared() };
         backlog.fetches.entry(feed).or_default().push(fetch.clone());
-        backlog.class_counts[get_limit_class(reader_limit)] += 1;
+        backlog.class_counts[usize::from(is_distant)][get_limit_class(reader_limit)] += 1;
         fetch
     }
 

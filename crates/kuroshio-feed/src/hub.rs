@@ -109,7 +109,9 @@ pub(crate) struct SharedFeed {
     /// Whether a read replica, here or below a child, has waited for events since the task last looked.
     pub has_urgent_reader: AtomicBool,
     /// The start time and the result of the latest request of [`FeedReader::confirm_end`].
-    pub confirmed_end: futures::lock::Mutex<Option<(u64, FeedPosition)>>,
+    pub confirmed_end: Mutex<Option<(u64, FeedPosition)>>,
+    /// Held during such a request.
+    pub confirmation_lock: futures::lock::Mutex<()>,
     /// Bounded by [`FeedConfig::max_unacknowledged_bytes`], because only the task acknowledges.
     inbox: mpsc::UnboundedSender<(NodeId, Header, Bytes)>,
 }
@@ -196,6 +198,7 @@ impl FeedHub {
             has_new_reader: AtomicBool::new(true),
             has_urgent_reader: AtomicBool::new(false),
             confirmed_end: Default::default(),
+            confirmation_lock: Default::default(),
             inbox,
         });
         self.host.spawn_task(run_feed(self.clone(), feed.clone(), messages, reservation).boxed());

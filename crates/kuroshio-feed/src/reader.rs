@@ -161,11 +161,19 @@ impl FeedReader {
         min_time_us: u64,
         fetch_end: impl Future<Output = Result<FeedPosition, RequestError>>,
     ) -> Result<FeedPosition, RequestError> {
-        let mut latest = self.feed.confirmed_end.lock().await;
-        if let Some((_, position)) = latest.filter(|&(start_us, _)| start_us > min_time_us) {
+        let find_confirmation =
+            || self.feed.confirmed_end.lock().filter(|&(start_us, _)| start_us > min_time_us);
+        // The lock is not FIFO, so a wait for it can last for many requests.
+        if let Some((_, position)) = find_confirmation() {
+            return Ok(position);
+        }
+        let _guard = self.feed.confirmation_lock.lock().await;
+        if let Some((_, position)) = find_confirmation() {
             return Ok(position);
         }
         let start_us = self.hub.read_clock_us();
-        Ok(latest.insert((start_us, fetch_end.await?)).1)
+        let position = fetch_end.await?;
+        *self.feed.confirmed_end.lock() = Some((start_us, position));
+        Ok(position)
     }
 }

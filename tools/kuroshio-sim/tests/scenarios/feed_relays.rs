@@ -511,3 +511,119 @@ fn omitted_events_do_not_count_toward_the_limit_of_a_distant_poller() {
         scenario.finish();
     }
 }
+
+/// Starts `fetch_count` fetches with `limit` 10, each for another revision of `feed`. They continue without their readers.
+fn start_fetches(hub: &Arc<FeedHub>, feed: FeedId, fetch_count: u64) {
+    for revision in 2..2 + fetch_count {
+        let (feed, filter) = (FeedId { revision, ..feed }, FeedFilter::default());
+        assert!(hub.read_backlog(feed, 0.into(), &filter, 10, usize::MAX).now_or_never().is_none());
+    }
+}
+
+#[test]
+fn fetches_of_local_feeds_do_not_exhaust_the_count_of_distant_feeds() {
+    let mut local_shard = None;
+    let mut scenario = Scenario::start(|setup| {
+        setup.config =
+            SimulationConfig { feed_page_bytes: 58 << 20, ..SimulationConfig::new(&[5, 3], RTT_MS as f64) };
+        local_shard =
+            Some(setup.config.add_shard((0..3).map(|index| NodeId::new(REMOTE_REGION, index)).collect()));
+    });
+    scenario.commit_increments(1);
+    let hub = scenario.simulation.get_feed_hub(NodeId::new(REMOTE_REGION, 0)).unwrap();
+    let feed = FeedId { route: scenario.client.get_route(), revision: 1 };
+    let local_feed = FeedId { route: Route { shard: local_shard.unwrap(), ..feed.route }, ..feed };
+    let reader_hub = hub.clone();
+    scenario.simulation.block_on(async move {
+        let filter = FeedFilter::default();
+        let read_page = |feed| reader_hub.read_backlog(feed, 0.into(), &filter, 50, usize::MAX);
+        start_fetches(&reader_hub, local_feed, 1024);
+        assert!(matches!(read_page(local_feed).now_or_never(), Some(Err(_))));
+        assert!(reader_hub.read_ahead(feed, 0.into(), 50));
+        assert_eq!(read_page(feed).await.unwrap().0.events.len(), 1);
+    });
+    scenario.simulation.wait_until("every fetch has ended", |_| hub.count_backlog_pages() == 0);
+    scenario.simulation.block_on(async move { start_fetches(&hub, local_feed, 1) });
+    scenario.finish();
+}
+
+/// See `journal/bugs/open/distant-pollers-exhaust-fetch-count.md`.
+#[test]
+#[should_panic(expected = "read_ahead started no fetch")]
+fn fetches_of_one_distant_database_do_not_stop_the_read_ahead_of_another() {
+    let (mut scenario, hub, feed) = start_distant_backlog(1);
+    let database = DatabaseId(feed.route.database.0 + 1);
+    scenario.simulation.block_on(async move {
+        start_fetches(&hub, FeedId { route: Route { database, ..feed.route }, ..feed }, 512);
+        assert!(hub.read_ahead(feed, 0.into(), 50), "read_ahead started no fetch");
+    });
+}
+
+/// See `journal/bugs/open/filtered-polls-stop-read-ahead.md`.
+#[test]
+#[should_panic(expected = "read_ahead started no fetch")]
+fn filtered_pages_of_small_events_do_not_exhaust_the_budget_for_read_ahead() {
+    let (mut scenario, hub, feed) = start_distant_backlog(0);
+    for sequence in 1..=200 {
+        let key = if sequence % 40 == 0 { key!["mail"] } else { key!["other"] };
+        scenario.commit_mutations(vec![Mutation::Set { key, value: Value::Int(1), expiry: None }]);
+    }
+    let poller_hub = hub.clone();
+    scenario.simulation.block_on(async move {
+        let filter = FeedFilter::new(vec![key!["mail"]], Vec::new(), true);
+        let (page, _) = poller_hub.read_backlog(feed, 0.into(), &filter, 128, usize::MAX).await.unwrap();
+        let read = poller_hub.read_backlog(feed, page.position, &filter, 10, usize::MAX);
+        assert!(read.now_or_never().is_none());
+    });
+    scenario.simulation.run_for(Duration::from_millis(1));
+    scenario.simulation.block_on(async move {
+        assert!(hub.read_ahead(feed, 0.into(), 10_000), "read_ahead started no fetch");
+    });
+}
+
+/// Returns `end` at its second poll.
+async fn fetch_end_after_one_poll(end: FeedPosition) -> Result<FeedPosition, RequestError> {
+    futures::pending!();
+    Ok(end)
+}
+
+#[test]
+fn confirmed_end_is_returned_while_a_later_confirmation_runs() {
+    let (mut scenario, hub, feed) = start_distant_backlog(1);
+    scenario.simulation.block_on(async move {
+        let (reader, start_us) = (hub.follow_feed(feed, 0.into()), hub.read_clock_us());
+        let confirm_end = |min_time_us, sequence: u64| {
+            reader.confirm_end(min_time_us, futures::future::ok(sequence.into())).now_or_never()
+        };
+        assert_eq!(confirm_end(start_us, 1), Some(Ok(1.into())));
+        let mut running = Box::pin(reader.confirm_end(start_us, fetch_end_after_one_poll(2.into())));
+        assert_eq!((&mut running).now_or_never(), None);
+        assert_eq!(confirm_end(start_us - 1, 3), Some(Ok(1.into())));
+        // The stored confirmation did not start after `start_us`.
+        assert_eq!(confirm_end(start_us, 3), None);
+        assert_eq!(running.now_or_never(), Some(Ok(2.into())));
+    });
+    scenario.finish();
+}
+
+/// See `journal/bugs/open/short-polls-starve-at-end-confirmation.md`.
+#[test]
+#[should_panic(expected = "the waiter has no result after 5 confirmations")]
+fn later_confirmations_do_not_overtake_a_waiter() {
+    let (mut scenario, hub, feed) = start_distant_backlog(1);
+    scenario.simulation.block_on(async move {
+        let reader = hub.follow_feed(feed, 0.into());
+        let start_confirmation = |min_time_us| {
+            let mut future = Box::pin(reader.confirm_end(min_time_us, fetch_end_after_one_poll(1.into())));
+            assert_eq!((&mut future).now_or_never(), None);
+            future
+        };
+        let (mut running, mut waiter) = (start_confirmation(u64::MAX), start_confirmation(0));
+        let has_result = (0..5).any(|_| {
+            _ = (&mut running).now_or_never();
+            running = start_confirmation(u64::MAX);
+            (&mut waiter).now_or_never().is_some()
+        });
+        assert!(has_result, "the waiter has no result after 5 confirmations");
+    });
+}
