@@ -15,6 +15,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A delayed `PUT` creates a deleted database again](open/delayed-creation-undoes-deletion.md)
 - [A deletion that is delayed after its wait for backups discards later commits](open/delayed-deletion-outlasts-closure.md)
 - [A shard loses its leader if a second disk fills during the handover from a full one](open/disk-fills-during-handover.md)
+- [One token's distant pollers can take all of a node's fetches for read-ahead](open/distant-pollers-exhaust-fetch-count.md)
 - [A string id from a backup of `08ba9a9b` or earlier does not return its outcome after a restore](open/earlier-backup-lacks-outcomes.md)
 - [Deno before 2.7.14 can send the token of a loopback URL to `HTTP_PROXY`](open/earlier-deno-proxies-loopback-token.md)
 - [Through a gateway of `3fea47d4`, `restore --keep-tokens` can rebind another tenant's imported token after a loss of the catalog](open/earlier-gateway-rebinds-imported-token.md)
@@ -24,6 +25,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A cluster that an earlier release configured with a round-trip time of 2,000 ms or more can fail to create and move databases](open/earlier-rtt-stops-catalog.md)
 - [Three separate empty 404 replies make `backup` replace a backup of format version 1](open/empty-404-replies-replace-earlier-backup.md)
 - [With a wrong clock, a delayed commit under a UUIDv7 applies in the next database of its name](open/fast-uuid-reaches-successor.md)
+- [Distant pollers with `omit_empty` stop the read-ahead of other databases](open/filtered-polls-stop-read-ahead.md)
 - [Former voters on machine images serve their old state](open/former-voters-on-images-serve.md)
 - [A node ends if a full disk fails an fsync](open/full-disk-fails-fsync.md)
 - [A full disk can refuse pops, deletions and strong reads of expired keys](open/full-disk-refuses-removals.md)
@@ -70,6 +72,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A saturated gateway can take over a second to refuse a commit](open/saturated-gateway-refuses-late.md)
 - [A saturated node or a large deletion delays the node's other databases](open/saturated-node-delays-other-databases.md)
 - [A bundle of 1,000 scores needs up to 270 MB of free space](open/scores-reserve-worst-case.md)
+- [Filtered polls of an idle distant feed with a short `wait_ms` can take 10 s, and get 503](open/short-polls-starve-at-end-confirmation.md)
 - [The first commits of a TypeScript client with a slow clock get `request_id_expired`](open/slow-client-clock-expires-first-id.md)
 - [A deleted database keeps its disk space during the snapshot of another shard](open/snapshot-retains-deleted-records.md)
 - [An image from when one node of an earlier release was the whole cluster leads alone](open/sole-voter-image-leads-alone.md)
@@ -294,6 +297,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [An idle follower reported a time that it had not stored](fixed/idle-follower-reports-unstored-time.md)
 - [An idle node hid its stalled disk, so a later restart of another node stopped the shard](fixed/idle-node-hides-stalled-disk.md)
 - [Idle connections to the peer port kept a node from rejoining](fixed/idle-peer-connections-block-restart.md)
+- [Long polls of an idle distant feed took up to 10 s beside filtered polls with a short `wait_ms`](fixed/idle-poll-starves-at-end-confirmation.md)
 - [On an idle shard, two clocks that were fast up to 2.6 s apart formed a quorum](fixed/idle-shard-joins-fast-clocks.md)
 - [An idle shard did not replace a watermark that its keeper had lost](fixed/idle-shard-keeps-lost-watermark.md)
 - [A backup of an idle shard ends before its own start](fixed/idle-shard-lists-outdated-time.md)
@@ -402,6 +406,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [One uncommitted entry of a shard without a quorum made the node's log grow until healthy shards got `disk_full`](fixed/leaderless-shard-pins-log.md)
 - [Voters without a leader yielded to a history that lacked their commits](fixed/leaderless-voters-yield-to-override.md)
 - [With a `spec.json` of `08ba9a9b` and no floor, a restarted node refused every scoped token until the catalog returned](fixed/legacy-spec-without-floor-refuses-tokens.md)
+- [Pollers of local backlogs stopped the read-ahead of distant feeds](fixed/local-polls-exhaust-fetch-count.md)
 - [A returning member's catch-up filled its disk](fixed/log-catch-up-fills-low-disk.md)
 - [A node aborted or hung when its log output failed](fixed/log-output-failure.md)
 - [`createDatabases` of over 64 names got a false `conflict` while a gateway was down](fixed/long-creation-list-conflicts-after-refused-connection.md)
