@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use kuroshio_catalog::Catalog;
 use kuroshio_feed::FeedHub;
-use kuroshio_proto::{NodeId, RegionId, ShardId};
+use kuroshio_proto::{EntryPosition, NodeId, RegionId, ShardId};
 use kuroshio_read_replica::ReadReplicaMetrics;
 use kuroshio_replica::{ReplicaMetrics, ReplicaStatus, Role};
 use kuroshio_routing::{Detour, RouterMetrics};
@@ -321,7 +321,14 @@ impl Simulation {
                 nodes.len() == audit.target.len() && nodes.iter().all(|node| audit.target.contains(node))
             };
             for &node in self.nodes.keys() {
-                let status = self.get_status(shard, node);
+                // After an override, a former member keeps a log that the shard does not continue, until its disk is erased.
+                let awaits_erasure = |status: &ReplicaStatus| {
+                    status.retains_overridden_data
+                        && self.environment.fault_model.forced_shards.contains(&shard)
+                        && !audit
+                            .is_committed(EntryPosition { term: status.last_term, index: status.last_index })
+                };
+                let status = self.get_status(shard, node).filter(|status| !awaits_erasure(status));
                 let is_settled = status.map_or(!audit.target.contains(&node), |status| {
                     status.is_ready
                         && status.applied_index >= required_index

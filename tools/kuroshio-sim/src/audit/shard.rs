@@ -99,6 +99,12 @@ impl ShardAudit {
         self.committed_entries.len() as u64 - 1
     }
 
+    /// Returns whether the entry at `position` is committed.
+    pub fn is_committed(&self, EntryPosition { term, index }: EntryPosition) -> bool {
+        let entry = self.committed_entries.get(index as usize);
+        entry.is_some_and(|entry| index == 0 || decode_entry(index, entry.payload.clone()).0 == term)
+    }
+
     /// Iterates over the voter sets of the committed membership and of each proposal that may still commit.
     fn iter_memberships(&self) -> impl Iterator<Item = &Vec<Vec<NodeId>>> {
         self.proposals.iter().map(|proposal| &proposal.voter_sets).chain([&self.voter_sets])

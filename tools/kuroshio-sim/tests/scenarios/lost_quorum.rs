@@ -52,6 +52,50 @@ fn start_with_dead_learner() -> Scenario {
     scenario
 }
 
+/// Returns a shard with 5 commits and the voters A and B. B has lost its power just after the commit of C's removal, and with
+/// about one `seed` in three its unsynced record of that commit. C has left with an empty disk, and A has then lost its disk.
+fn start_with_unconfirmed_removal(seed: u64) -> Scenario {
+    let mut scenario = Scenario::start(|setup| setup.seed = seed);
+    scenario.commit_increments(5);
+    scenario.simulation.kill_node(SPARE);
+    scenario.simulation.set_members(scenario.shard, vec![A, B, SPARE]);
+    scenario.simulation.wait_until("SetMembers is acknowledged", Simulation::are_members_acknowledged);
+    scenario.simulation.erase_disk(C);
+    scenario.wait_for_status(A, |status| status.voters == [A, B] && status.commit_index == status.last_index);
+    let (shard, simulation) = (scenario.shard, &mut scenario.simulation);
+    simulation.cut_power(B);
+    simulation.start_node(C);
+    simulation.run_for(5 * SECOND);
+    assert!(simulation.get_status(shard, C).is_none() && simulation.permits_damage(A));
+    simulation.erase_disk(A);
+    simulation.kill_node(C);
+    start_nodes(simulation, &[A, B, C, SPARE]);
+    assert_unavailable(&mut scenario);
+    scenario
+}
+
+#[test]
+#[should_panic(expected = "the confirmed survivor does not resume")]
+fn survivor_that_restarts_during_the_removal_of_a_lost_voter_resumes_after_a_confirmation() {
+    for seed in 0..16 {
+        let Scenario { mut simulation, shard, .. } = start_with_unconfirmed_removal(seed);
+        simulation.force_recovery(shard, B, Vec::new());
+        let has_leader =
+            simulation.run_until(20 * SECOND, |simulation| simulation.find_leader(shard).is_some());
+        assert!(has_leader, "the confirmed survivor does not resume");
+    }
+}
+
+#[test]
+fn survivor_that_restarts_during_the_removal_of_a_lost_voter_keeps_its_commits_after_an_accepted_loss() {
+    for seed in 0..16 {
+        let mut scenario = start_with_unconfirmed_removal(seed);
+        scenario.simulation.accept_data_loss(scenario.shard, B, Vec::new());
+        scenario.client.record_accepted_loss();
+        assert_resumed(scenario, &[]);
+    }
+}
+
 #[test]
 fn last_leader_of_two_voters_needs_no_answer_from_a_learner() {
     for is_forced in [true, false] {
