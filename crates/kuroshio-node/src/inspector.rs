@@ -53,6 +53,7 @@ impl ReplicaReport {
                 && list_watermark_regions(topology, shard).iter().any(|&region| region != shard.get_region()),
             lacks_snapshot_space: status.lacks_snapshot_space,
             retains_overridden_data: status.retains_overridden_data,
+            awaits_deletion: status.awaits_deletion,
             lacks_vote: status.lacks_vote,
             awaits_route_confirmation: status.unconfirmed_access == Some(UnconfirmedAccess::Refused),
             serves_unconfirmed_reads: status.unconfirmed_access == Some(UnconfirmedAccess::ReadOnly),
@@ -93,7 +94,7 @@ impl ReplicaReport {
         let Self { shard, role, .. } = self;
         let suffix = if self.lacks_commits { ", and this node's disk lacks commits of it" } else { "" };
         match &self.leader {
-            _ if self.is_ready => None,
+            _ if self.is_ready || self.awaits_deletion => None,
             None if self.retains_overridden_data => Some(format!(
                 "shard {shard} has no leader (local role: {role}), and this node keeps its data from before an override, which \
                  may have commits that the shard lacks; if that lasts, save or erase this node's disk"
@@ -325,10 +326,11 @@ impl Node {
             );
         }
         // Replicas report the loss of their quorum themselves, and a sole voter serves without any peer.
-        if replicas.is_empty() && self.is_isolated() {
+        let has_no_replica = replicas.iter().all(|replica| replica.awaits_deletion);
+        if has_no_replica && self.is_isolated() {
             problems
                 .push(format!("the node has received nothing from another node for {ISOLATION_TIMEOUT_S} s"));
-        } else if replicas.is_empty() && self.is_cut_off_from_region(topology) {
+        } else if has_no_replica && self.is_cut_off_from_region(topology) {
             problems.push("the node reaches no other node of its region, which has declared it dead".into());
         }
         problems.extend(self.get_catalog().require_membership().err().map(|error| error.message));
@@ -388,7 +390,8 @@ impl NodeInspector for Node {
 
     fn is_cut_off(&self) -> bool {
         let (replicas, problems) = self.inspect_replicas(&self.get_catalog().get_topology());
-        !problems.is_empty() && replicas.iter().all(|replica| replica.describe_problem().is_some())
+        !problems.is_empty()
+            && replicas.iter().all(|replica| replica.awaits_deletion || replica.describe_problem().is_some())
     }
 
     fn get_client_penalty_ms(&self) -> u32 {

@@ -132,6 +132,8 @@ pub struct ReplicaReport {
     pub lacks_remote_watermark: bool,
     /// Whether an override has retired it, and it may have commits that the shard lacks.
     pub retains_overridden_data: bool,
+    /// Whether it is removed, and waits for the leader's confirmation to delete its data. The node's readiness ignores it.
+    pub awaits_deletion: bool,
     /// Whether it waits for the disk space for a snapshot.
     pub lacks_snapshot_space: bool,
     /// Whether it is no voter. The role `recovering` does not show that, and `voters` may name a lost replica of its node.

@@ -144,6 +144,10 @@ pub(crate) enum Body {
         membership: Membership,
         committed: EntryPosition,
     },
+    /// Answers a `HistoryQuery` whose entry `last` the leader lacks or cannot verify.
+    HistoryRefusal {
+        last: EntryPosition,
+    },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -437,6 +441,7 @@ fn is_body_valid(body: &Body, term: u64) -> bool {
         | Body::MembershipQuery
         | Body::HistoryQuery { .. }
         | Body::HistoryConfirmation { .. }
+        | Body::HistoryRefusal { .. }
         | Body::Relay { .. }
         | Body::Join { .. } => true,
     }

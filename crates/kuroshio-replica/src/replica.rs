@@ -151,6 +151,7 @@ impl Replica {
             Body::HistoryConfirmation { last } if is_addressed => {
                 self.handle_history_confirmation(header.term, last)
             }
+            Body::HistoryRefusal { last } if is_addressed => self.lifecycle.refused_position = Some(last),
             Body::RetirementQuery { membership, committed } => {
                 self.handle_retirement_query(sender, &membership, committed)
             }
@@ -159,7 +160,9 @@ impl Replica {
             {
                 self.handle_retirement_approval(membership, committed)
             }
-            Body::HistoryConfirmation { .. } | Body::RetirementApproval { .. } => {}
+            Body::HistoryConfirmation { .. }
+            | Body::HistoryRefusal { .. }
+            | Body::RetirementApproval { .. } => {}
             Body::Heartbeat(heartbeat)
                 if !is_addressed
                     || self.check_recovery_overdue()

@@ -7,7 +7,7 @@
 use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
-use kuroshio_proto::ShardId;
+use kuroshio_proto::{ShardId, TERMS_PER_ACCEPTED_LOSS};
 use kuroshio_storage::{Direction, ReadMode, StorageError, StoreSnapshot, Table, WriteBatch};
 
 use crate::context::Context;
@@ -54,5 +54,17 @@ impl Context {
         let (log, base) = (self.raft.store(), self.raft.store().get_base());
         ((position.index >= base.index || position.term > base.term) && !log.contains_position(position))
             || self.store.term_gaps.iter().any(|&(previous, next)| previous < position && position < next)
+    }
+
+    /// Like [`Self::lacks_position`], but also true if `position` precedes an accepted loss in the truncated part of the log,
+    /// whose gap is not stored. Release `3fea47d4` stores none.
+    pub fn may_lack_position(&self, position: EntryPosition) -> bool {
+        let count_losses = |position: EntryPosition| position.term / TERMS_PER_ACCEPTED_LOSS;
+        let has_gap_of_next_loss = self.store.term_gaps.iter().any(|&(previous, next)| {
+            (count_losses(previous)..count_losses(next)).contains(&count_losses(position))
+        });
+        let precedes_truncated_loss =
+            position.index > 0 && count_losses(position) < count_losses(self.raft.store().get_base());
+        self.lacks_position(position) || (precedes_truncated_loss && !has_gap_of_next_loss)
     }
 }

@@ -74,11 +74,11 @@ impl Leader {
     ) {
         // After an accepted loss of commits, the sender's store may hold entries that the shard no longer has. Only a
         // snapshot would replace them.
-        if context.lacks_position(committed) {
+        if context.may_lack_position(committed) {
             if self.reconfiguration.diverged_replica.replace(sender) != Some(sender) {
                 tracing::warn!(
                     shard = %context.config.shard, node = %sender.node, ?committed,
-                    "refusing a replica that has committed an entry which the leader lacks"
+                    "refusing a replica that has committed an entry which the leader lacks or cannot verify"
                 );
             }
         } else if first_version == context.membership.version + 1 {

@@ -36,6 +36,8 @@ pub(super) struct Lifecycle {
     pub has_stored_data: bool,
     /// The newest entry of the log that a leader has confirmed to be committed.
     pub confirmed_position: Option<EntryPosition>,
+    /// The entry that a leader has last refused to confirm. It affects only the status.
+    pub refused_position: Option<EntryPosition>,
     /// The version and the term of the last notice in which a voter of the committed membership sent that membership.
     pub voter_notice: Option<(u64, u64)>,
 }
@@ -48,6 +50,7 @@ impl Lifecycle {
             invitation: None,
             has_stored_data,
             confirmed_position: None,
+            refused_position: None,
             voter_notice: None,
         }
     }
@@ -126,7 +129,7 @@ impl Replica {
     pub(super) fn advance_lifecycle(&mut self) {
         if !self.role.is_removing() {
             self.drop_retired_identity();
-            if self.should_leave_shard() {
+            if self.is_removed_from_shard() && !self.awaits_history_confirmation() {
                 tracing::info!(shard = %self.context.config.shard, "leaving the shard");
                 // Only an invalid membership entry from a peer can have made this id a voter.
                 if self.context.raft.state != raft::StateRole::Follower {
@@ -149,7 +152,7 @@ impl Replica {
         }
     }
 
-    fn should_leave_shard(&self) -> bool {
+    pub(super) fn is_removed_from_shard(&self) -> bool {
         let (committed, node) = (&self.context.history.committed, self.context.config.node);
         // A replica without data was opened for a message, and first learns whether its membership is outdated.
         let earliest_us = match committed.version {
@@ -164,7 +167,6 @@ impl Replica {
         self.identity.first_version.is_none()
             && committed.excludes_node(node)
             && !may_be_member
-            && !self.awaits_history_confirmation()
             && self.context.clock.time_us >= earliest_us
     }
 

@@ -68,6 +68,8 @@ pub struct ReplicaStatus {
     pub unconfirmed_access: Option<kuroshio_pipeline::UnconfirmedAccess>,
     /// Whether an override has retired it or would do so, and no leader has confirmed that the shard has its commits.
     pub retains_overridden_data: bool,
+    /// Whether it is removed, knows of no override, and waits for the leader's confirmation to delete its data.
+    pub awaits_deletion: bool,
     /// The nodes that may be the voters of another history. The host finds out whether they serve the shard.
     pub foreign_voters: Vec<NodeId>,
     /// Whether its id is not among the voters that it knows.
@@ -234,6 +236,7 @@ impl Replica {
                 || self.get_unconfirmed_access().is_some(),
             unconfirmed_access: self.get_unconfirmed_access(),
             retains_overridden_data: self.retains_overridden_data() || self.is_refusing_retirement(),
+            awaits_deletion: self.awaits_deletion(),
             foreign_voters: self.list_foreign_voters(),
             lacks_vote: !self.context.is_voter(),
             lacks_second_voter: leader.is_some() && self.context.lacks_second_voter(),

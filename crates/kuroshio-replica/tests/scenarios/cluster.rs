@@ -94,7 +94,7 @@ pub struct Cluster {
     pub random: StdRng,
     pub nodes: Vec<Node>,
     view: TopologyView,
-    adjust_config: fn(&mut ReplicaConfig),
+    pub adjust_config: fn(&mut ReplicaConfig),
     /// The events by time and serial number, each with the node that it happens on.
     events: BTreeMap<(u64, u64), (usize, Event)>,
     serial_number: u64,

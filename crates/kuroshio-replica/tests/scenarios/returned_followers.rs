@@ -2,6 +2,7 @@
 
 use kuroshio_proto::{EntryPosition, TERMS_PER_ACCEPTED_LOSS};
 use kuroshio_replica::Watermark;
+use kuroshio_storage::{StateStore, WriteBatch};
 
 use crate::cluster::*;
 use crate::repeated_overrides::*;
@@ -24,7 +25,10 @@ fn assert_log_kept(cluster: &Cluster, index: usize, expected: EntryPosition) {
     let actual = cluster.find_replica(index).map(|_| get_last_position(cluster, index));
     assert_eq!(actual, Some(expected), "the only copy of an acknowledged commit was deleted");
     let status = cluster.get_status(index);
-    assert!(status.leader.is_none() && status.retains_overridden_data, "{status:?}");
+    assert!(
+        status.leader.is_none() && status.retains_overridden_data && !status.awaits_deletion,
+        "{status:?}"
+    );
 }
 
 /// Kills a follower `delay_us` after a commit that only it and the leader have, and continues from the third voter with an
@@ -286,4 +290,85 @@ fn replaced_leader_with_an_uncommitted_entry_deletes_its_data_after_skipped_term
         cluster.run_for(2 * SECOND);
         assert!(cluster.find_replica(leader).is_none(), "is_finalized is {is_finalized}");
     }
+}
+
+#[test]
+fn replaced_follower_reports_no_override_while_it_waits_for_the_leader_after_skipped_terms() {
+    let (mut cluster, [first, second, follower]) = start_shard(1);
+    cluster.finalize_version();
+    stop_nodes(&mut cluster, &[follower, first, second]);
+    resume_without_watermarks(&mut cluster, &[first, second], &[follower]);
+    cluster.set_members(1, &[first, second, 3]).unwrap();
+    cluster.wait_until_ready(&[first, second, 3]);
+    let leader = cluster.find_leader().unwrap();
+    block_links(&mut cluster, follower, &[leader]);
+    start_nodes(&mut cluster, &[follower]);
+    let status = cluster.get_status(follower);
+    assert!(!status.retains_overridden_data && status.awaits_deletion, "{status:?}");
+    cluster.blocked_links.clear();
+    cluster.wait_until(|cluster| cluster.find_replica(follower).is_none());
+}
+
+/// Deletes the rows of the term gaps from the store of the stopped node `index`. Release `3fea47d4` stores none.
+fn delete_term_gaps(cluster: &Cluster, index: usize) {
+    let (mut batch, mut rows) = (WriteBatch::default(), cluster.list_store_items(index));
+    rows.retain(|(_, key, _)| key.windows(9).any(|window| window == [u8::MAX; 9]));
+    assert!(!rows.is_empty(), "node {index} has no term gap");
+    for (table, key, _) in rows {
+        batch.delete_key(table, &key);
+    }
+    cluster.nodes[index].store.write_batch(&batch).unwrap();
+}
+
+/// Replaces the third voter after an accepted loss, and truncates the logs. Returns the voters, the stopped node and the
+/// end of its log.
+fn replace_follower_and_truncate(
+    has_lost_commit: bool,
+    has_term_gaps: bool,
+) -> (Cluster, [usize; 3], usize, EntryPosition) {
+    let (mut cluster, [leader, voter, follower], last) = resume_quorum_from_old_disks(1, has_lost_commit);
+    let voters = [leader, voter, 3];
+    cluster.set_members(1, &voters).unwrap();
+    cluster.wait_until_ready(&voters);
+    cluster.adjust_config = shorten_log;
+    for index in voters {
+        cluster.restart_node(index);
+        cluster.wait_until_ready(&voters);
+    }
+    cluster.commit_many(100);
+    cluster.run_for(2 * SECOND);
+    for index in voters {
+        assert!(cluster.get_status(index).compacted_index > last.index);
+        cluster.kill_node(index);
+        if !has_term_gaps {
+            delete_term_gaps(&cluster, index);
+        }
+        cluster.start_node(index);
+        cluster.wait_until_ready(&voters);
+    }
+    cluster.finalize_version();
+    (cluster, voters, follower, last)
+}
+
+#[test]
+fn returned_follower_keeps_a_lost_commit_if_the_term_gap_is_not_stored() {
+    for is_target in [false, true] {
+        let (mut cluster, [first, second, third], follower, last) =
+            replace_follower_and_truncate(true, false);
+        if is_target {
+            // Node 4 has an empty log, and must be admitted.
+            cluster.set_members(2, &[first, second, third, 4]).unwrap();
+            cluster.wait_until_ready(&[first, second, third, 4]);
+            cluster.set_members(3, &[first, second, third, 4, follower]).unwrap();
+        }
+        start_nodes(&mut cluster, &[follower]);
+        assert_log_kept(&cluster, follower, last);
+    }
+}
+
+#[test]
+fn replaced_follower_without_a_lost_commit_deletes_its_data_after_a_truncation() {
+    let (mut cluster, _, follower, _) = replace_follower_and_truncate(false, true);
+    cluster.start_node(follower);
+    cluster.wait_until(|cluster| cluster.list_store_items(follower).is_empty());
 }

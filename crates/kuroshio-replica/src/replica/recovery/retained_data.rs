@@ -20,7 +20,6 @@ use crate::Replica;
 use crate::entry_log::EntryPosition;
 use crate::membership::Address;
 use crate::message::{Append, Body};
-use crate::term_gaps::SKIPPED_TERM_COUNTS;
 
 impl Replica {
     /// Returns whether this replica is no member, and has a log that the shard's history is not known to continue.
@@ -40,14 +39,19 @@ impl Replica {
             && !self.context.store.is_installing
     }
 
-    /// Returns whether this replica awaits the confirmation, and has evidence of an override or of skipped terms.
+    /// Returns whether this replica awaits the confirmation, and knows of an override or has the leader's refusal. Skipped
+    /// terms are no evidence, because a restart skips as many.
     pub(in crate::replica) fn retains_overridden_data(&self) -> bool {
-        let last_term = self.context.get_last_position().term;
-        let has_term_gap = self.context.history.committed.excludes_node(self.context.config.node)
-            && self
-                .get_voter_term()
-                .is_some_and(|term| term.abs_diff(last_term) >= SKIPPED_TERM_COUNTS.start);
-        (self.is_override_known() || has_term_gap) && self.awaits_history_confirmation()
+        (self.is_override_known() || self.lifecycle.refused_position == Some(self.find_queried_entry()))
+            && self.awaits_history_confirmation()
+    }
+
+    /// Returns whether a voter has reported this replica's removal, and only the leader's answer delays the deletion.
+    pub(in crate::replica) fn awaits_deletion(&self) -> bool {
+        self.is_removed_from_shard()
+            && self.get_voter_term().is_some()
+            && self.awaits_history_confirmation()
+            && !self.retains_overridden_data()
     }
 
     fn is_override_known(&self) -> bool {
@@ -137,17 +141,22 @@ impl Replica {
         generation: u64,
         last: EntryPosition,
     ) {
-        if self.role.is_leader()
-            && generation == self.context.history.committed.get_generation()
+        let committed = &self.context.history.committed;
+        if !self.role.is_leader() || generation != committed.get_generation() {
+            return;
+        }
+        let may_lack_entry = self.context.may_lack_position(last);
+        // A deposed leader may lack committed entries, but then has not usually committed the sender's removal.
+        let reply = if may_lack_entry && committed.excludes_node(sender.node) {
+            Body::HistoryRefusal { last }
+        } else if !may_lack_entry
             && last <= self.context.get_commit_position()
             && !self.context.lacks_second_voter()
-            && !self.context.lacks_position(last)
         {
-            self.context.outbox.send_message(
-                sender,
-                self.context.raft.term,
-                &Body::HistoryConfirmation { last },
-            );
-        }
+            Body::HistoryConfirmation { last }
+        } else {
+            return;
+        };
+        self.context.outbox.send_message(sender, self.context.raft.term, &reply);
     }
 }
