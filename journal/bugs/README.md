@@ -571,6 +571,8 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A replaced machine that returned confirmed a revocation for its successor](fixed/replaced-machine-confirms-revocation.md)
 - [A replaced machine confirmed a revocation through a peer that never reached its successor](fixed/replaced-machine-hides-successor.md)
 - [A replaced node deleted lost commits if it saw no sign of the override](fixed/replaced-node-deletes-lost-commits.md)
+- [`cluster finalize` made a node delete the lost commits that it had kept after an override on `3fea47d4`](fixed/finalization-deletes-lost-commits.md)
+- [Without any override, a replaced node was unready and `status` advised erasing its disk](fixed/retired-replica-reports-an-override.md)
 - [The survivor of two voters named a replacement that it could no longer add](fixed/replacement-version-precedes-sync.md)
 - [A purge that a move replayed freed nothing on the target](fixed/replayed-purge-frees-nothing.md)
 - [A replica returned to the full node that had given it up](fixed/replica-returns-to-full-node.md)
