@@ -250,6 +250,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A distant poller with `omit_empty` and a small `limit` fell behind without bound](fixed/filtered-poll-never-catches-up.md)
 - [At `maxPendingCallCount`, one failed call makes a TypeScript client refuse a healthy database's calls](fixed/final-error-marks-database-stalled.md)
 - [The finalization made creations skip incarnations for a loss from before the upgrade](fixed/finalization-applies-earlier-catalog-loss.md)
+- [`cluster finalize` made a node delete the lost commits that it had kept after an override on `3fea47d4`](fixed/finalization-deletes-lost-commits.md)
 - [A first `token confirm` on a node that had missed `finish` kept a retired admin token in the list](fixed/first-confirmation-lists-retired-admin-token.md)
 - [Callers with a fixed concurrency were refused as `overloaded`](fixed/fixed-concurrency-refused.md)
 - [A flush aborted nodes whose reserve a foreign file had used](fixed/flush-fills-low-disk.md)
@@ -556,6 +557,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A removed node served a token whose revocation was confirmed](fixed/removed-node-accepts-revoked-token.md)
 - [A deletion did not wait for the read lease of a node that was just removed](fixed/removed-node-serves-deleted-database.md)
 - [Two removed nodes that reached no other peer supplied a trusted copy of the catalog](fixed/removed-nodes-supply-catalog-copy.md)
+- [A removed replica hid another problem of its node from `/readyz`](fixed/removed-replica-miscounts-readiness.md)
 - [After a leader change, a repair sent a replica to a node that could not hold it](fixed/repair-after-leader-change-fills-node.md)
 - [The repair of a zone got requests refused on busy nodes](fixed/repair-displaces-requests.md)
 - [A repeated creation of 20,000 databases took 41 s while a region with 1% of them was down](fixed/repeated-bulk-creation-waits.md)
@@ -571,8 +573,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A replaced machine that returned confirmed a revocation for its successor](fixed/replaced-machine-confirms-revocation.md)
 - [A replaced machine confirmed a revocation through a peer that never reached its successor](fixed/replaced-machine-hides-successor.md)
 - [A replaced node deleted lost commits if it saw no sign of the override](fixed/replaced-node-deletes-lost-commits.md)
-- [`cluster finalize` made a node delete the lost commits that it had kept after an override on `3fea47d4`](fixed/finalization-deletes-lost-commits.md)
-- [Without any override, a replaced node was unready and `status` advised erasing its disk](fixed/retired-replica-reports-an-override.md)
 - [The survivor of two voters named a replacement that it could no longer add](fixed/replacement-version-precedes-sync.md)
 - [A purge that a move replayed freed nothing on the target](fixed/replayed-purge-frees-nothing.md)
 - [A replica returned to the full node that had given it up](fixed/replica-returns-to-full-node.md)
@@ -629,6 +629,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [`retire-region` announced the return of a database whose source was lost](fixed/retire-region-promises-return-of-outgoing-move.md)
 - [`retire-region` retired a region whose nodes ran](fixed/retire-region-while-running.md)
 - [`backup` did not retry after the retirement of the first region](fixed/retired-first-region-ends-retries.md)
+- [Without any override, a replaced node was unready and `status` advised erasing its disk](fixed/retired-replica-reports-an-override.md)
 - [The retirement of a move's source lost a database whose target had a complete copy](fixed/retired-source-loses-complete-target.md)
 - [A change after `retire-region` never reached the target of a move](fixed/retired-source-skips-deletion.md)
 - [Before the finalization, the retirement of a move's target freed the only copy](fixed/retired-target-loses-source-before-finalization.md)

@@ -90,6 +90,11 @@ impl ReplicaReport {
         ))
     }
 
+    /// Returns whether the replica has a problem, and only waits for other regions.
+    fn has_remote_problem(&self) -> bool {
+        self.awaits_other_regions && self.describe_problem().is_some()
+    }
+
     fn describe_problem(&self) -> Option<String> {
         let Self { shard, role, .. } = self;
         let suffix = if self.lacks_commits { ", and this node's disk lacks commits of it" } else { "" };
@@ -344,7 +349,7 @@ impl Node {
     /// may have a replica that awaits the others, and a load balancer would have no gateway for the region's own databases.
     fn is_serving(&self, replicas: &[ReplicaReport], problems: &[String]) -> bool {
         problems.is_empty()
-            || (replicas.iter().filter(|replica| replica.awaits_other_regions).count() == problems.len()
+            || (replicas.iter().filter(|replica| replica.has_remote_problem()).count() == problems.len()
                 && replicas.iter().any(|replica| replica.is_ready)
                 && self.core.has_opened_all_shards())
     }
@@ -415,5 +420,17 @@ impl NodeInspector for Node {
 
     fn get_proof_nonce(&self) -> &str {
         &self.override_nonce
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn removed_replica_excuses_no_other_problem() {
+        let waiting = ReplicaReport { awaits_other_regions: true, ..ReplicaReport::default() };
+        assert!(waiting.has_remote_problem());
+        assert!(!ReplicaReport { awaits_deletion: true, ..waiting }.has_remote_problem());
     }
 }
