@@ -149,4 +149,5 @@ fixed bug. [Their index](bugs/README.md) lists every file. See also the [bugs th
 - [Fault tests of game operations, follower reads, read replicas and feed relays](measurements/feature-fault-runs.md)
 - [Fault tests of `backup --all`, hedging, erasures and the wait queue](measurements/backup-and-hedging-fault-runs.md)
 - [The promise check of `cb015e0d`](measurements/promise-check.md)
+- [The check of `019976f9`, and the cost of the fixes since `3fea47d4`](measurements/bug-round-check.md)
 - [Where the time goes, and what the fixes cost](measurements/time-use.md)

@@ -8,6 +8,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Both sides of a lost move commit](open/both-sides-of-lost-move-commit.md)
 - [A claim never delivers a key above 2,022 bytes](open/claim-passes-long-keys.md)
 - [A paused database that was idle during an outage can wait behind 200 later stalls](open/cold-database-waits-behind-later-stalls.md)
+- [A shard whose founder is lost is not abandoned while the controller keeps changing](open/controller-changes-prolong-founding.md)
 - [`restore --keep-tokens` drops a database's own tokens if the backup has another creation time and no id](open/creation-time-without-id-drops-own-token.md)
 - [A member that is cut from the other members takes long detours, and can refuse commits](open/cut-member-takes-long-detour.md)
 - [A cut-off node serves a database whose first creation the catalog has lost](open/cut-off-node-serves-lost-creation.md)

@@ -48,7 +48,7 @@ Three of 100,000 failed. None was a wrong answer or lost a commit. Only `5120ffb
 
 ## `0f659f8a`: seeds from 30,000,000
 
-None of these was a wrong answer or lost a commit. Both also fail before `c870dfea`.
+The run was stopped before its end, so its number of seeds is unknown. Two failed, and neither was a wrong answer or lost a commit. Both also fail before `c870dfea`.
 
 | Seed | Violation | Cause |
 |---|---|---|
@@ -57,3 +57,12 @@ None of these was a wrong answer or lost a commit. Both also fail before `c870df
 
 The check now accepts a retained replica outside the target, if the operator has overridden that shard and the replica's last entry is not committed. The operator accepts a loss of data
 only in the state of 30004038, 60 s after the faults, and the audits still require every commit. Both seeds pass with that.
+A model-run review found it slightly weaker: that acceptance lets a known stall pass, and relaxes the check of trimmed feeds for all databases of that run.
+
+## `019976f9`: seeds 40,000,000 to 40,099,999
+
+One of 100,000 failed. It was no wrong answer and lost no commit.
+
+| Seed | Violation | Cause |
+|---|---|---|
+| 40064031 | A shard was still being founded | The product. [Open](../bugs/open/controller-changes-prolong-founding.md) |
