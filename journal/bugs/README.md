@@ -85,6 +85,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A reply can take longer than 10 s during a large transfer between nodes](open/transfer-outlasts-request-timeout.md)
 - [A remote commit with `ttl_ms` takes three round trips on a region-survivable database](open/ttl-commit-takes-three-round-trips.md)
 - [An isolated node on an image from before `cluster finalize` gives a retired admin token its status and metrics](open/unfinalized-image-serves-status.md)
+- [`kuroshio verify` can pass a key part in its JSON form to the TypeScript SDK](open/verify-passes-json-key-part-to-sdk.md)
 
 ## Fixed
 
