@@ -14,7 +14,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::{self, BoxFuture, FutureExt, Shared};
-use kuroshio_budget::{ByteBudget, Reservation};
+use kuroshio_admission::{ByteBudget, Reservation};
 use kuroshio_proto::limits::MAX_READ_KEY_COUNT;
 use kuroshio_proto::{Key, NodeId, RequestError, SecretId, Unknown, UnknownReason};
 use parking_lot::Mutex;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
-use kuroshio_pipeline::NodeBudget;
+use kuroshio_admission::NodeBudget;
 use kuroshio_proto::limits::UNRESERVED_RESULT_BYTES;
 use kuroshio_proto::{
     IncomingRequest, MIN_TRACKED_BYTES, NodeId, Now, RegionId, ReplyAddress, ShardId, ShardReply,

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use arc_swap::ArcSwap;
-use kuroshio_budget::{ByteBudget, TokenShares};
+use kuroshio_admission::{ByteBudget, TokenShares};
 use kuroshio_proto::{NodeId, Now, RegionId, ShardId};
 use kuroshio_routing::{
     Detour, ResultSink, Router, RouterMetrics, RouterOutput, SilentTotals, TOKEN_INDEX_SHIFT,

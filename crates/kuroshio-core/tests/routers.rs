@@ -4,9 +4,9 @@ use std::num::NonZeroU8;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kuroshio_admission::NodeBudget;
 use kuroshio_catalog::{ShardPurpose, ShardRecord, ShardState, Survive, Topology};
 use kuroshio_core::*;
-use kuroshio_pipeline::NodeBudget;
 use kuroshio_proto::*;
 use kuroshio_replica::MessagePriority;
 use kuroshio_routing::{Delivery, ResultSink, Submission, decode_result, encode_reply};

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use kuroshio_admission::NodeBudget;
 use kuroshio_catalog::fixtures::build_topology;
 use kuroshio_core::*;
-use kuroshio_pipeline::NodeBudget;
 use kuroshio_proto::*;
 use kuroshio_storage::{Log, LogOptions, MemoryFileSystem, MemoryStore};
 

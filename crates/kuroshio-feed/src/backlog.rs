@@ -15,7 +15,7 @@ use foldhash::fast::FixedState;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
-use kuroshio_budget::Reservation;
+use kuroshio_admission::Reservation;
 use kuroshio_proto::limits::{FEED_PAGE_BYTES, RESERVED_FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
 use kuroshio_proto::{ChangesRequest, FeedFilter, FeedPosition, RequestError, Unknown, UnknownReason};
 use parking_lot::Mutex;

@@ -12,7 +12,7 @@ use foldhash::fast::FixedState;
 use futures::FutureExt;
 use futures::channel::mpsc;
 use futures::future::BoxFuture;
-use kuroshio_budget::{ByteBudget, MemoryPriority, Reservation};
+use kuroshio_admission::{ByteBudget, MemoryPriority, Reservation};
 use kuroshio_catalog::Topology;
 use kuroshio_proto::{FeedPosition, MessagePriority, NodeId, Route, codec};
 use kuroshio_routing::ClusterClient;

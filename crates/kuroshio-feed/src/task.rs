@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::channel::mpsc::UnboundedReceiver;
 use futures::future::{BoxFuture, Fuse, FusedFuture};
 use futures::{FutureExt, StreamExt, select_biased};
-use kuroshio_budget::Reservation;
+use kuroshio_admission::Reservation;
 use kuroshio_proto::{ChangesResponse, FeedPosition, NodeId, RequestError};
 
 use crate::downstream::Downstream;

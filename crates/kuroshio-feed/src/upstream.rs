@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kuroshio_budget::Reservation;
+use kuroshio_admission::Reservation;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{
     ChangesRequest, ChangesResponse, FeedEvent, FeedPosition, MessagePriority, NodeId, RequestError, codec,

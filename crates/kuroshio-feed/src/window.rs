@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use futures::channel::oneshot;
-use kuroshio_budget::Reservation;
+use kuroshio_admission::Reservation;
 use kuroshio_proto::{FeedFilter, FeedPosition, RequestError, SubscriberIndex, Unknown};
 
 use crate::SharedEvent;

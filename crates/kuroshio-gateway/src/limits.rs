@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kuroshio_budget::ByteBudget;
+use kuroshio_admission::ByteBudget;
 use kuroshio_feed::FeedMemory;
 
 /// Holds the reservation of a full page of the feed beside the pages of other streams.

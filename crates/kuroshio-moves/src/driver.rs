@@ -11,14 +11,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use kuroshio_budget::ByteBudget;
+use kuroshio_admission::{BulkRate, ByteBudget};
 use kuroshio_catalog::{Catalog, CatalogClient, build_step_request};
 use kuroshio_proto::{
     MoveAssignment, MoveCursor, MoveStatus, MoveStep, ProtocolVersion, RequestError, Residence, Route,
     ShardId, TargetState, Unknown, UnknownReason,
 };
 use kuroshio_routing::ClusterClient;
-use kuroshio_scheduler::BulkRate;
 use parking_lot::Mutex;
 
 use crate::transfer::Transfer;

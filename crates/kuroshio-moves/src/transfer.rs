@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, Either, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use kuroshio_budget::Reservation;
+use kuroshio_admission::Reservation;
 use kuroshio_catalog::build_step_request;
 use kuroshio_proto::{
     MoveAssignment, MoveChunk, MoveCursor, MoveStatus, MoveStep, RequestError, Residence, Route, Unknown,

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut, Bytes};
 use futures::channel::oneshot;
 use futures::future::{self, BoxFuture, FutureExt};
-use kuroshio_budget::{DiskBudget, DiskPriority, SpaceKind};
+use kuroshio_admission::{DiskBudget, DiskPriority, SpaceKind};
 use kuroshio_catalog::ControlStorage;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -187,7 +187,7 @@ mod tests {
     #[test]
     fn write_without_disk_space_fails_and_keeps_the_copy() {
         let (_directory, _, storage) = create_storage();
-        storage.budget.set_space(kuroshio_budget::DiskSpace::new(2 << 20, 128 << 20));
+        storage.budget.set_space(kuroshio_admission::DiskSpace::new(2 << 20, 128 << 20));
         let frame = Bytes::from(vec![0; 3 << 19]);
         for write in [storage.append_frame(frame.clone()), storage.replace_frames(frame)] {
             assert_eq!(block_on(write).unwrap_err().kind(), ErrorKind::StorageFull);

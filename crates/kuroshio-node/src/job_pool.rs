@@ -11,8 +11,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use kuroshio_admission::{FairQueue, ItemLimits};
 use kuroshio_proto::{Flow, RequestClass};
-use kuroshio_scheduler::{FairQueue, ItemLimits};
 use kuroshio_storage::{Prefetch, ReadLimiter, ReadWindow, SyncTotals};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::{Builder, Handle, Runtime};

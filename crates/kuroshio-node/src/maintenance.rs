@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kuroshio_budget::DiskSpace;
+use kuroshio_admission::DiskSpace;
 use kuroshio_rocksdb::RocksStore;
 use kuroshio_storage::{SegmentedStore, StorageError};
 

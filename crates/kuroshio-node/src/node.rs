@@ -6,13 +6,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 
 use anyhow::{Context, Result};
-use kuroshio_budget::{DiskBudget, DiskSpace};
+use kuroshio_admission::{DiskBudget, DiskSpace, NodeBudget};
 use kuroshio_catalog::{Catalog, ClusterSpec, Topology};
 use kuroshio_core::{CoreConfig, NodeCore};
 use kuroshio_feed::{FeedConfig, FeedHub};
 use kuroshio_gateway::GatewayMemory;
 use kuroshio_moves::{MoveConfig, MoveDriver};
-use kuroshio_pipeline::NodeBudget;
 use kuroshio_proto::{DiskId, NodeId, ShardId};
 use kuroshio_replica::Replica;
 use kuroshio_rocksdb::{RocksOptions, RocksStore};

@@ -5,7 +5,7 @@ mod job_queue;
 use std::path::Path;
 use std::sync::Arc;
 
-use kuroshio_budget::{DiskBudget, DiskSpace};
+use kuroshio_admission::{DiskBudget, DiskSpace};
 use kuroshio_pipeline::decode_history_time_ms;
 use kuroshio_proto::ShardId;
 use kuroshio_rocksdb::{RocksOptions, RocksStore};

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kuroshio_pipeline::{Applier, NodeBudget, Pipeline, PipelineConfig};
+use kuroshio_admission::NodeBudget;
+use kuroshio_pipeline::{Applier, Pipeline, PipelineConfig};
 use kuroshio_proto::*;
 use kuroshio_storage::{MemoryStore, StateStore, WriteBatch};
 use rand::rngs::SmallRng;

@@ -3,12 +3,11 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use kuroshio_budget::{ByteBudget, DiskPriority, Reservation};
+use kuroshio_admission::{BudgetShare, ByteBudget, DiskPriority, Reservation, ResultLimit};
 use kuroshio_proto::{DatabaseId, MoveAssignment, NodeId, Now, ShardId, Value};
 use kuroshio_storage::{StateStore, StoreSnapshot};
 
 use crate::backup_leases::BackupLeases;
-use crate::budget::BudgetShare;
 use crate::database::{ProgressClock, PurgeSchedule};
 use crate::disk_share::DiskShare;
 use crate::feed_retention::EarlyTrims;
@@ -21,7 +20,7 @@ use crate::overlay::Overlay;
 use crate::route_confirmation::RouteConfirmations;
 use crate::work::WorkMeter;
 use crate::writer::Writer;
-use crate::{PipelineConfig, PipelineMetrics, QuorumTime, ResultLimit};
+use crate::{PipelineConfig, PipelineMetrics, QuorumTime};
 
 /// The deadline of a long poll, and its arrival number.
 pub(crate) type PollKey = (u64, u64);

@@ -3,14 +3,14 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use kuroshio_budget::Reservation;
+use kuroshio_admission::{NodeBudget, Reservation};
 use kuroshio_proto::{Entry, FeedEvent, FeedPosition, KeyRange, ReadIndex, Route};
 use kuroshio_storage::{Direction, LayeredSnapshot, ReadMode, RowLayer, StoreSnapshot, Table};
 
+use crate::CommittedView;
 use crate::format::descriptor::{DatabaseState, Descriptor, Header};
 use crate::format::layout::{KeySpace, Section, StoreKey};
 use crate::format::row::{Row, RowValue};
-use crate::{CommittedView, NodeBudget};
 
 /// The rows that a read replica has received. It knows no clock, so a key expires only by the commit time of an event.
 pub struct DatabaseCopy {

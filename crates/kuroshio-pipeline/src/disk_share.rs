@@ -10,7 +10,9 @@
 use std::sync::Arc;
 
 use indexmap::IndexSet;
-use kuroshio_budget::{DiskBudget, DiskCredit, DiskPriority, DiskReservation, ENTRY_SPACE_FACTOR, SpaceKind};
+use kuroshio_admission::{
+    DiskBudget, DiskCredit, DiskPriority, DiskReservation, ENTRY_SPACE_FACTOR, SpaceKind,
+};
 use kuroshio_proto::DatabaseId;
 
 /// The upper bounds of a shard may reach 1/2 of the credit of pops, and those of one batch 1/32.

@@ -5,6 +5,7 @@
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
+use kuroshio_admission::ResultLimit;
 use kuroshio_proto::limits::{FEED_PAGE_BYTES, RESERVED_FEED_PAGE_BYTES};
 use kuroshio_proto::transfer::{ERASURE_KEY, EXPORT_FEED_PREFIX};
 use kuroshio_proto::{
@@ -18,7 +19,7 @@ use crate::format::layout::{Section, StoreView, Visit};
 use crate::format::row::Row;
 use crate::gate::encode_result;
 use crate::request_export::FeedExport;
-use crate::result_meter::{ResultLimit, ResultMeter};
+use crate::result_meter::ResultMeter;
 use crate::state_reader::FeedBounds;
 
 /// The size that an event or a change counts toward the page, besides its key and value.

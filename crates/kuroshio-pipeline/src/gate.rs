@@ -12,7 +12,7 @@ use crate::database::token_fences::ShardFences;
 use crate::format::descriptor::Header;
 
 use bytes::Bytes;
-use kuroshio_budget::{Reservation, ShareCharge, TokenCharge};
+use kuroshio_admission::{Reservation, ShareCharge, TokenCharge};
 use kuroshio_proto::{
     Authentication, BackupPass, ChangesRequest, DatabaseId, FeedPosition, FencedRoute, Forwarding, NodeId,
     OperationResult, OrderedSlab, ReadRequest, ReplyAddress, RequestId, Response, SecretId, ShardId,

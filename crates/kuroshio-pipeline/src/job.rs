@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_budget::Reservation;
+use kuroshio_admission::Reservation;
 use kuroshio_proto::{
     DatabaseId, FenceSet, Flow, Key, MoveStatus, ReadRequest, RequestClass, RequestId, Response,
 };

@@ -15,7 +15,6 @@
 
 mod applier;
 mod backup_leases;
-mod budget;
 mod bundle_writes;
 mod commit_read;
 mod config;
@@ -49,6 +48,7 @@ mod read;
 mod recent_ids;
 mod record_limit;
 mod record_upload;
+mod request_cost;
 mod request_export;
 mod requests;
 mod resolved_batch;
@@ -65,7 +65,6 @@ mod write_set;
 mod writer;
 
 pub use applier::Applier;
-pub use budget::NodeBudget;
 pub use config::PipelineConfig;
 pub use database_copy::DatabaseCopy;
 pub use format::layout::decode_history_time_ms;
@@ -77,7 +76,6 @@ pub use job::{PipelineJob, PipelineJobResult};
 pub use metrics::PipelineMetrics;
 pub use pipeline::Pipeline;
 pub use quorum_time::{MAX_TIME_LEAD_MS, QuorumTime};
-pub use result_meter::ResultLimit;
 pub use route_confirmation::UnconfirmedAccess;
 pub use state_reader::{CommittedView, ReadProgress, SnapshotRead};
 pub use unapplied_index::UnappliedIndex;

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::task::{Poll, Wake, Waker};
 
 use indexmap::IndexSet;
-use kuroshio_budget::{MemoryClaim, Reservation};
+use kuroshio_admission::{MemoryClaim, Reservation};
 use kuroshio_proto::DatabaseId;
 
 type DatabaseSet = IndexSet<DatabaseId, foldhash::fast::RandomState>;

@@ -18,9 +18,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Included};
 
 use itertools::Either;
+use kuroshio_admission::release_bytes;
 use kuroshio_proto::{Entry, Key, KeyRange, RangeRead, Value, prefetch_later_element};
 
-use crate::budget::release_bytes;
 use crate::coverage::Coverage;
 use crate::evaluator::{RowIterator, RowSource};
 use crate::format::descriptor::Header;

@@ -13,7 +13,7 @@ use std::task::Waker;
 use bytes::Bytes;
 use indexmap::IndexMap;
 use itertools::Itertools;
-use kuroshio_budget::{DiskBudget, DiskCredit};
+use kuroshio_admission::{BudgetShare, DiskBudget, DiskCredit, NodeBudget};
 use kuroshio_proto::{
     DatabaseId, FenceSet, FencedRoute, MoveAssignment, Now, Operation, ProtocolVersion, ReplyAddress, Route,
     ShardId, ShardReply, codec,
@@ -23,7 +23,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::heads::HeadQuery;
 use self::turns::ReadyDatabases;
-use crate::budget::BudgetShare;
 use crate::context::Context;
 use crate::database::Database;
 use crate::disk_share::DiskShare;
@@ -33,9 +32,7 @@ use crate::maintenance::{Schedule, ScheduleScan};
 use crate::memory_waiters::MemoryWaiters;
 use crate::overlay::Overlay;
 use crate::writer::{EncodedEntry, Writer};
-use crate::{
-    DatabaseLoad, NodeBudget, PipelineConfig, PipelineJob, PipelineJobResult, PipelineMetrics, QuorumTime,
-};
+use crate::{DatabaseLoad, PipelineConfig, PipelineJob, PipelineJobResult, PipelineMetrics, QuorumTime};
 
 /// The maintenance runs that one call of `advance_stages` starts, and the unfinished jobs at which it starts none.
 const MAINTENANCE_JOB_COUNT: usize = 64;

@@ -9,6 +9,7 @@ mod ranks;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
+use kuroshio_admission::ResultLimit;
 use kuroshio_proto::limits::{MAX_MUTATION_COUNT, READ_PAGE_BYTES};
 use kuroshio_proto::rank_tree::DamagedSet;
 use kuroshio_proto::{
@@ -28,7 +29,7 @@ use crate::format::row::Row;
 use crate::inline_snapshot::MAX_INLINE_BYTES;
 use crate::overlay::Overlay;
 use crate::request_export::read_request_ids;
-use crate::result_meter::{ResultLimit, ResultMeter};
+use crate::result_meter::ResultMeter;
 use crate::work::{OPERATION_NS, estimate_copy_ns};
 
 /// The interruptions after which each attempt of a read gets one more slice. The read then ends even if the store

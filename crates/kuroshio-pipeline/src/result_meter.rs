@@ -4,12 +4,11 @@
 //! reservation grows in steps, and is never far above the size so far. It stays attached to the encoded result.
 
 use std::ops::ControlFlow;
-use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_budget::{ByteBudget, Reservation};
+use kuroshio_admission::{Reservation, ResultLimit};
 use kuroshio_proto::limits::{MAX_READ_RESULT_BYTES, SMALL_RESULT_BYTES, UNRESERVED_RESULT_BYTES};
-use kuroshio_proto::{InvalidRequest, NodeId, OperationResult, Response, Unknown};
+use kuroshio_proto::{InvalidRequest, OperationResult, Response, Unknown};
 
 use crate::gate::encode_result;
 
@@ -18,17 +17,6 @@ const MIN_UNRESERVED_RESULT_COUNT: usize = 64;
 
 /// A large result reserves 1/8 more than its size so far.
 const HEADROOM_DIVISOR: usize = 8;
-
-/// The memory that the result of one read may use.
-#[derive(Clone)]
-pub struct ResultLimit {
-    /// The node's budget for read results.
-    pub budget: Arc<ByteBudget>,
-    /// The node that waits for the result, whose share of `budget` it uses.
-    pub requester: NodeId,
-    /// The size above which the result is replaced by `Response::ResultTooLarge`.
-    pub max_result_bytes: usize,
-}
 
 pub(crate) struct ResultMeter {
     limit: ResultLimit,

@@ -17,7 +17,7 @@ mod request_admission;
 
 use std::collections::VecDeque;
 
-use kuroshio_budget::DiskPriority;
+use kuroshio_admission::DiskPriority;
 use kuroshio_proto::limits::MAX_MUTATION_COUNT;
 use kuroshio_proto::{Bundle, DatabaseId, DatabaseSettings, Key, MoveStep, ShardId, Versionstamp};
 

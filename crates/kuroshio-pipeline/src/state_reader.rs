@@ -5,6 +5,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use kuroshio_admission::ResultLimit;
 use kuroshio_proto::{
     ChangesRequest, DatabaseId, FeedPosition, Operation, ReadRequest, ShardId, ShardReply, StateEvidence,
 };
@@ -17,7 +18,6 @@ use crate::format::entry::DatabasePosition;
 use crate::format::layout::{KeySpace, StoreView};
 use crate::read::CapturedRead;
 use crate::request_export::find_first_request_id;
-use crate::result_meter::ResultLimit;
 use crate::unapplied_index::{UnappliedFeed, UnappliedIndex};
 
 /// The size of the feed records whose page costs as much as one point read.

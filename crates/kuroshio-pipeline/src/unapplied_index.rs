@@ -11,7 +11,7 @@ use std::task::Poll;
 use bumpalo::Bump;
 use bytes::Bytes;
 use foldhash::HashMap;
-use kuroshio_budget::{ByteBudget, Reservation};
+use kuroshio_admission::{ByteBudget, Reservation};
 use kuroshio_proto::{ChangesRequest, DatabaseId, Route};
 use kuroshio_storage::{LayeredSnapshot, RowLayer, StorageError, StoreSnapshot, Table};
 

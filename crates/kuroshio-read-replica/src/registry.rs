@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::channel::mpsc;
-use kuroshio_pipeline::NodeBudget;
+use kuroshio_admission::NodeBudget;
 use kuroshio_proto::{DatabaseId, ReplyAddress, Route, ShardReply, ShardRequest};
 use parking_lot::Mutex;
 

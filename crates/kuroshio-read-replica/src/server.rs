@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kuroshio_budget::Reservation;
-use kuroshio_pipeline::{CommittedView, DatabaseCopy, NodeBudget, ReadProgress, ResultLimit, SnapshotRead};
+use kuroshio_admission::{NodeBudget, Reservation, ResultLimit};
+use kuroshio_pipeline::{CommittedView, DatabaseCopy, ReadProgress, SnapshotRead};
 use kuroshio_proto::{
     Authentication, FeedEvent, FenceSet, Operation, OperationResult, ReadIndex, ReplyAddress, Response,
     ShardReply, ShardRequest, codec,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use kuroshio_budget::DiskBudget;
+use kuroshio_admission::DiskBudget;
 use kuroshio_pipeline::PipelineConfig;
 use kuroshio_proto::{DiskId, NodeId, ShardId};
 

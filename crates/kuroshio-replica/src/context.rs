@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use kuroshio_budget::DiskReservation;
-use kuroshio_pipeline::NodeBudget;
+use kuroshio_admission::{DiskReservation, NodeBudget};
 use kuroshio_proto::{NodeId, Now};
 use kuroshio_storage::LogRecord;
 use raft::{Progress, Raft, StateRole};

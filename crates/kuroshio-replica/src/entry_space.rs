@@ -3,7 +3,7 @@
 //! A follower drops an append that gets no reservation, and the leader repeats it like a lost one. The follower's heartbeat
 //! replies carry its credit, so the leader rarely accepts a request or sends an entry that would not fit.
 
-use kuroshio_budget::{DiskCredit, DiskPriority, ENTRY_SPACE_FACTOR};
+use kuroshio_admission::{DiskCredit, DiskPriority, ENTRY_SPACE_FACTOR};
 
 use crate::context::Context;
 use crate::message::Append;

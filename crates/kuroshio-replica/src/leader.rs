@@ -20,7 +20,7 @@ mod transfer;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kuroshio_budget::ENTRY_SPACE_FACTOR;
+use kuroshio_admission::ENTRY_SPACE_FACTOR;
 use kuroshio_pipeline::{Pipeline, PipelineJobResult};
 use kuroshio_proto::ReplyAddress;
 use kuroshio_storage::{LogReader, StorageError};

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use kuroshio_budget::DiskCredit;
+use kuroshio_admission::DiskCredit;
 use kuroshio_proto::codec::{self, DecodeError};
 use kuroshio_proto::{ClockState, FenceSet, NodeId, Now, ProtocolVersion, TransitGuard};
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! Paces a replica's snapshots and old entries: at its part of the node's [`BulkRate`](kuroshio_scheduler::BulkRate),
+//! Paces a replica's snapshots and old entries: at its part of the node's [`BulkRate`](kuroshio_admission::BulkRate),
 //! plus twice the rate at which the log grows.
 
 use crate::context::Context;

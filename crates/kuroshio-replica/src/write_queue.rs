@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kuroshio_budget::{DiskBudget, DiskReservation};
+use kuroshio_admission::{DiskBudget, DiskReservation};
 use kuroshio_storage::{LogRecord, try_reserve_frames};
 
 use crate::entry_log::EntryPosition;

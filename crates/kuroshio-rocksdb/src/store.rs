@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use kuroshio_budget::DiskBudget;
+use kuroshio_admission::DiskBudget;
 use kuroshio_storage::{
     BaseStore, FlushHook, GapIndex, StateStore, StorageError, StoreSnapshot, Table, WriteBatch,
     WriteOperation, create_directory,

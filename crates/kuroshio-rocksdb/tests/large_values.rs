@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use kuroshio_budget::{DiskBudget, DiskSpace};
+use kuroshio_admission::{DiskBudget, DiskSpace};
 use kuroshio_rocksdb::{RocksOptions, RocksStore};
 use kuroshio_storage::{
     Direction, Prefetch, ReadError, ReadMode, StateStore, StorageError, StoreSnapshot, Table, WriteBatch,

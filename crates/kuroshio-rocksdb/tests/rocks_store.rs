@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use kuroshio_budget::{DiskBudget, DiskSpace};
+use kuroshio_admission::{DiskBudget, DiskSpace};
 use kuroshio_rocksdb::{RocksOptions, RocksStore};
 use kuroshio_storage::{ReadError, ReadMode, StateStore, StorageError, StoreSnapshot, Table, WriteBatch};
 

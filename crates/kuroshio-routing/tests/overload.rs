@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use kuroshio_admission::{DequeueDecision, FairQueue, ItemLimits};
 use kuroshio_proto::*;
 use kuroshio_routing::*;
-use kuroshio_scheduler::{DequeueDecision, FairQueue, ItemLimits};
 
 const NODE: NodeId = NodeId::new(RegionId(0), 0);
 const CAPACITY_PER_MS: u64 = 10;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_budget::ByteBudget;
+use kuroshio_admission::ByteBudget;
 use kuroshio_proto::*;
 use kuroshio_routing::*;
 

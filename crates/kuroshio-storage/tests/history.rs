@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
-use kuroshio_budget::DiskSpace;
+use kuroshio_admission::DiskSpace;
 use kuroshio_proto::ShardId;
 use kuroshio_storage::{
     Direction, FileOperation, FileSystem, HistoryOptions, MemoryFileSystem, MemoryStore, MemoryStoreImage,

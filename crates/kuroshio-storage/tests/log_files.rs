@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_budget::DiskSpace;
+use kuroshio_admission::DiskSpace;
 use kuroshio_proto::ShardId;
 use kuroshio_storage::{
     FileOperation, FileSystem, Log, LogOptions, LogRecord, MemoryFileSystem, OsFileSystem, StorageError,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_budget::{DiskBudget, DiskSpace};
+use kuroshio_admission::{DiskBudget, DiskSpace};
 use kuroshio_proto::ShardId;
 use kuroshio_storage::{
     FileSystem, Log, LogOptions, LogRecord, MemoryFileSystem, RecoveredShard, StorageError,

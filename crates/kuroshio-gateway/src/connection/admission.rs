@@ -11,7 +11,7 @@ use axum::response::Response;
 use axum::{BoxError, Router};
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use kuroshio_budget::{ByteBudget, MemoryPriority, Reservation};
+use kuroshio_admission::{ByteBudget, MemoryPriority, Reservation};
 use kuroshio_proto::Unknown;
 use tokio::time::{Instant, timeout_at};
 use tower::Service as _;

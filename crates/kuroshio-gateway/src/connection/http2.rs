@@ -329,7 +329,7 @@ async fn wait_for_capacity(stream: &mut SendStream<Bytes>) -> Result<(), h2::Err
 
 #[cfg(test)]
 mod tests {
-    use kuroshio_budget::ByteBudget;
+    use kuroshio_admission::ByteBudget;
     use tokio::io::AsyncWriteExt;
 
     use super::*;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use axum::response::Response;
-use kuroshio_scheduler::RefusalQueue;
+use kuroshio_admission::RefusalQueue;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tonic::{Code, Status};

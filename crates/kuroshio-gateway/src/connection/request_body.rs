@@ -13,7 +13,7 @@ use axum::BoxError;
 use bytes::Bytes;
 use h2::RecvStream;
 use http_body::{Body, Frame, SizeHint};
-use kuroshio_budget::Reservation;
+use kuroshio_admission::Reservation;
 use parking_lot::Mutex;
 
 use super::http2::MAX_FRAME_BYTES;

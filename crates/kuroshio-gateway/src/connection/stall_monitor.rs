@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use http_body::Frame;
-use kuroshio_budget::Reservation;
+use kuroshio_admission::Reservation;
 use kuroshio_proto::limits::RESERVED_FEED_PAGE_BYTES;
 use tokio::sync::Notify;
 use tokio::time::sleep;

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use h2::SendStream;
-use kuroshio_budget::Reservation;
+use kuroshio_admission::Reservation;
 use kuroshio_proto::Unknown;
 use parking_lot::Mutex;
 use tokio::time::{Sleep, sleep};

@@ -15,7 +15,7 @@ use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, stream};
 use http_body::Frame;
 use http_body_util::{BodyExt, BodyStream, StreamBody};
-use kuroshio_budget::Reservation;
+use kuroshio_admission::Reservation;
 use kuroshio_grpc::v1;
 use kuroshio_proto::{ReadResponse, Unknown};
 use parking_lot::Mutex;

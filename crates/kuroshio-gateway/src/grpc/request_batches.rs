@@ -10,7 +10,7 @@ use std::time::Duration;
 use axum::body::Body;
 use bytes::{Buf, Bytes};
 use futures::{Stream, TryStreamExt, stream};
-use kuroshio_budget::Reservation;
+use kuroshio_admission::Reservation;
 use kuroshio_grpc::{MAX_REQUEST_MESSAGE_BYTES, RequestBatch, convert_to_status};
 use kuroshio_proto::{InvalidRequest, RequestError, Unknown, UnknownReason};
 use parking_lot::Mutex;

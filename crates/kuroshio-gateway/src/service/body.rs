@@ -9,7 +9,7 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use kuroshio_budget::{ByteBudget, MemoryPriority, PartitionCharge};
+use kuroshio_admission::{ByteBudget, MemoryPriority, PartitionCharge};
 use kuroshio_proto::limits::MAX_BUNDLE_BYTES;
 use kuroshio_proto::{FencedRoute, InvalidRequest, RequestError, Unknown, UnknownReason};
 use tokio::time::{Instant, timeout_at};

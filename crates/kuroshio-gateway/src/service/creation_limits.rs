@@ -1,6 +1,6 @@
 //! The memory of bulk creations, and of the catalog, which every node holds.
 
-use kuroshio_budget::compute_free_bytes;
+use kuroshio_admission::compute_free_bytes;
 use kuroshio_catalog::{CREATION_GROUP_LENGTH, DatabaseDefinition, Grant};
 use kuroshio_proto::{Unknown, UnknownReason};
 

@@ -1,6 +1,6 @@
 //! The memory that a decoded request takes beyond its encoding: a mutation of 5 bytes occupies more than 100.
 
-use kuroshio_budget::{MemoryPriority, PartitionCharge};
+use kuroshio_admission::{MemoryPriority, PartitionCharge};
 use kuroshio_proto::{Bundle, FencedRoute, Operation, ReadRequest, Unknown, codec};
 
 use super::body::identify_partition;

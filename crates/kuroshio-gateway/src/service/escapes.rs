@@ -38,7 +38,7 @@ pub fn check_escape_bytes(response: &ReadResponse) -> Result<(), InvalidRequest>
 
 #[cfg(test)]
 mod tests {
-    use kuroshio_budget::ByteBudget;
+    use kuroshio_admission::ByteBudget;
     use kuroshio_proto::{Key, KeyRange, RangeResult, RangeToken, Value, Versionstamp, key};
 
     use super::*;

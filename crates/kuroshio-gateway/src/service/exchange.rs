@@ -18,7 +18,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
-use kuroshio_budget::MemoryPriority;
+use kuroshio_admission::MemoryPriority;
 use kuroshio_catalog::{Access, AuthorizedDatabase, Binding, DatabaseRecord};
 use kuroshio_feed::SharedEvent;
 use kuroshio_grpc::{DatabaseOperation, HEARTBEAT_INTERVAL};

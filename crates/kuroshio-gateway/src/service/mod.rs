@@ -34,7 +34,7 @@ use std::hash::RandomState;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use kuroshio_budget::Reservation;
+pub use kuroshio_admission::Reservation;
 use kuroshio_catalog::{Access, AuthorizedDatabase, Binding, Catalog};
 use kuroshio_feed::FeedHub;
 use kuroshio_proto::{Operation, RequestError, Unknown, UnknownReason};

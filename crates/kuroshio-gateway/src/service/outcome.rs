@@ -5,7 +5,7 @@
 
 use std::task::{Poll, Waker};
 
-use kuroshio_budget::MemoryPriority;
+use kuroshio_admission::MemoryPriority;
 use kuroshio_catalog::Access;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{FencedRoute, Operation, Outcome, OutcomeReply, RequestError};

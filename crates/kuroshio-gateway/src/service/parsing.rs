@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use kuroshio_budget::MemoryPriority;
+use kuroshio_admission::MemoryPriority;
 use kuroshio_json::MemoryMeter;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{InvalidRequest, RequestError, Unknown};

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kuroshio_budget::{MemoryPriority, Reservation};
+use kuroshio_admission::{MemoryPriority, Reservation};
 use kuroshio_catalog::{AuthorizedDatabase, Catalog};
 use kuroshio_proto::limits::{MAX_BUNDLE_BYTES, RESERVED_FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
 use kuroshio_proto::{

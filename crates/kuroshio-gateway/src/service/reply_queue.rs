@@ -12,7 +12,7 @@ use std::sync::LazyLock;
 use std::task::Waker;
 
 use bytes::Bytes;
-use kuroshio_budget::{MemoryPriority, PartitionCharge};
+use kuroshio_admission::{MemoryPriority, PartitionCharge};
 use kuroshio_feed::{EventPage, SharedEvent};
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{ChangesResponse, NodeId, OperationResult, Response, ShardRequest, Unknown, codec};

@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use axum::http::HeaderMap;
-use kuroshio_budget::{ByteBudget, MemoryPriority, Reservation};
+use kuroshio_admission::{ByteBudget, MemoryPriority, Reservation};
 use kuroshio_catalog::Grant;
 use kuroshio_routing::CallerMemory;
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kuroshio_budget::{MemoryPriority, Reservation};
+use kuroshio_admission::{MemoryPriority, Reservation};
 use kuroshio_proto::Unknown;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -44,7 +44,7 @@ pub fn describe_discarded_result(refusal: Unknown, can_have_effect: bool) -> Unk
 
 #[cfg(test)]
 mod tests {
-    use kuroshio_budget::ByteBudget;
+    use kuroshio_admission::ByteBudget;
 
     use super::*;
 

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kuroshio_budget::Reservation;
+use kuroshio_admission::Reservation;
 use kuroshio_catalog::AuthorizedDatabase;
 use kuroshio_feed::SharedEvent;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use kuroshio_budget::MemoryPriority;
+use kuroshio_admission::MemoryPriority;
 use kuroshio_catalog::{Access, AuthorizedDatabase, Incarnation, build_not_found_error};
 use kuroshio_feed::{EventPage, FEED_TASK_BYTES, FeedId, FeedReader, PAGE_EVENT_COUNT, SharedEvent};
 use kuroshio_proto::limits::FEED_PAGE_BYTES;

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use denokv_proto::datapath::{Watch, WatchKey};
-use kuroshio_budget::ByteBudget;
+use kuroshio_admission::ByteBudget;
 use kuroshio_catalog::DatabaseDefinition;
 use kuroshio_feed::FEED_TASK_BYTES;
 use kuroshio_gateway::{GatewayLimits, GatewayMemory};

@@ -28,7 +28,7 @@ fn build_lookup() -> v1::OutcomeRequest {
 }
 
 #[track_caller]
-fn assert_within_share(budget: &kuroshio_budget::ByteBudget) {
+fn assert_within_share(budget: &kuroshio_admission::ByteBudget) {
     assert!(budget.get_reserved_bytes() < budget.get_max_bytes() / 10 * 7, "{budget:?}");
 }
 

@@ -7,7 +7,7 @@ use std::fs::OpenOptions;
 use std::io;
 use std::sync::Arc;
 
-use kuroshio_budget::{DiskBudget, DiskPriority, SpaceKind};
+use kuroshio_admission::{DiskBudget, DiskPriority, SpaceKind};
 use rustix::fs::FallocateFlags;
 
 use super::DataDirectory;

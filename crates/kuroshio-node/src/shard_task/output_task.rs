@@ -73,7 +73,7 @@ fn count_appends(outputs: &[ReplicaOutput]) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use kuroshio_pipeline::NodeBudget;
+    use kuroshio_admission::NodeBudget;
     use kuroshio_proto::{DiskId, NodeId, Now, ReplyAddress, ShardId};
     use kuroshio_replica::{Replica, ReplicaConfig};
     use kuroshio_storage::{LogOptions, LogRecord, MemoryFileSystem, MemoryStore};

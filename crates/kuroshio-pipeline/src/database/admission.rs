@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use kuroshio_budget::DiskPriority;
+use kuroshio_admission::DiskPriority;
 use kuroshio_proto::limits::{MAX_PURGE_BYTES, MAX_PURGE_COUNT};
 use kuroshio_proto::{
     BundleHash, DatabaseSettings, FenceSet, InvalidRequest, Operation, ReadRequest, RequestId, UnknownReason,
@@ -20,7 +20,6 @@ use smallvec::smallvec;
 use super::Database;
 use super::deferred_lookups::DeferredLookup;
 use crate::MAX_TIME_LEAD_MS;
-use crate::budget::{estimate_cost_bytes, estimate_read_cost_bytes};
 use crate::commit_read::PendingRead;
 use crate::context::Context;
 use crate::evaluator::Work;
@@ -33,6 +32,7 @@ use crate::gate::{
 };
 use crate::job::Task;
 use crate::recent_ids::IdStatus;
+use crate::request_cost::{estimate_cost_bytes, estimate_read_cost_bytes};
 use crate::requests::{Request, RequestIndex, WaiterKind, discard_deleted_record, hide_deleted_record};
 use crate::route_confirmation::encode_unconfirmed_route;
 use crate::sequencer::{Input, Refusal};

@@ -10,7 +10,7 @@
 //! That pass follows at its first missing key.
 
 use bytes::Bytes;
-use kuroshio_budget::DiskPriority;
+use kuroshio_admission::{DiskPriority, release_bytes};
 use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_OUTPUT_BYTES, MAX_RANGE_KEY_COUNT};
 use kuroshio_proto::{Mutation, Outcome, RejectionReason, RequestId, Response, UnknownReason, Versionstamp};
 use kuroshio_storage::StorageError;
@@ -21,7 +21,6 @@ use super::fetches::MIN_ROUND_BYTES;
 use super::purges::{begin_background_ranges, index_writes};
 use super::score_prefetch::ScorePrefetch;
 use super::uploads::UploadJob;
-use crate::budget::release_bytes;
 use crate::context::{Context, derive_epoch_id};
 use crate::disk_share::DiskCharge;
 use crate::evaluator::{Access, Evaluation, Missing, ScanWork, Work};

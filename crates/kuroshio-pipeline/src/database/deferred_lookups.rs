@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kuroshio_budget::{MemoryClaim, MemoryPriority};
+use kuroshio_admission::{MemoryClaim, MemoryPriority};
 use kuroshio_proto::{NodeId, UnknownReason};
 use kuroshio_storage::StorageError;
 

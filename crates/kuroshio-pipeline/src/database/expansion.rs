@@ -4,7 +4,7 @@
 //! that is known, so it cannot be refused. Its database waits instead, until the node's expansion budget has room. A bundle
 //! reserves once, and the apply of its batch releases that, so no holder waits for another.
 
-use kuroshio_budget::{MemoryClaim, MemoryPriority, Reservation};
+use kuroshio_admission::{MemoryClaim, MemoryPriority, Reservation};
 use kuroshio_proto::limits::UNRESERVED_RESULT_BYTES;
 use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_RANGE_KEY_COUNT};
 

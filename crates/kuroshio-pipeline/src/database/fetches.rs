@@ -3,10 +3,10 @@
 //! Fetched rows cannot be evicted until their batch is applied, so they are charged as memory in flight until then. A
 //! batch may wait long for its turn, so the prefetches of all databases share one limit.
 
+use kuroshio_admission::release_bytes;
 use kuroshio_storage::StorageError;
 
 use super::Database;
-use crate::budget::release_bytes;
 use crate::context::Context;
 use crate::evaluator::Missing;
 use crate::fetch::{Fetch, FetchOptions};

@@ -21,7 +21,7 @@ mod uploads;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kuroshio_budget::{DiskPriority, Reservation};
+use kuroshio_admission::{DiskPriority, Reservation, release_bytes};
 use kuroshio_proto::{DatabaseId, FenceSet, Key};
 use kuroshio_storage::StorageError;
 
@@ -35,7 +35,6 @@ pub(crate) use self::purges::PurgeSchedule;
 use self::reads::WaitingReads;
 use self::tasks::TaskState;
 use self::uploads::UploadJob;
-use crate::budget::release_bytes;
 use crate::context::{Context, PollKey};
 use crate::fetch::Fetch;
 use crate::format::descriptor::{Descriptor, Header};

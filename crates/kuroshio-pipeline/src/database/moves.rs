@@ -16,7 +16,7 @@
 //! once the activation is applied, so no lookup or read ever sees a partial copy.
 
 use bytes::Bytes;
-use kuroshio_budget::{DiskPriority, ENTRY_SPACE_FACTOR};
+use kuroshio_admission::{DiskPriority, ENTRY_SPACE_FACTOR};
 use kuroshio_proto::{
     FeedPosition, Forwarding, InvalidRequest, MoveAssignment, MoveChunk, MoveCursor, MoveStatus, MoveStep,
     Operation, ProtocolVersion, Residence, Response, Route, SEQUENCES_PER_ACCEPTED_LOSS, ShardId,
@@ -25,7 +25,6 @@ use kuroshio_proto::{
 use kuroshio_storage::StorageError;
 
 use super::Database;
-use crate::budget::estimate_cost_bytes;
 use crate::context::Context;
 use crate::export::{ChunkRead, decode_export_history, validate_chunk};
 use crate::format::descriptor::{Contents, DatabaseState, Descriptor, Header};
@@ -33,6 +32,7 @@ use crate::format::entry::{BatchKind, DatabasePosition};
 use crate::gate::{Query, QueryKind, Waiter, encode_closure, encode_result, encode_unknown};
 use crate::job::Task;
 use crate::maintenance::Floors;
+use crate::request_cost::estimate_cost_bytes;
 use crate::resolved_batch::ResolvedBatch;
 use crate::sequencer::{FinalEffect, Input};
 

@@ -1,7 +1,7 @@
 //! Begins the purges and erasures of a database, indexes the later writes into purged ranges, and paces their maintenance runs.
 
 use foldhash::HashMap;
-use kuroshio_budget::{DiskPriority, MemoryPriority};
+use kuroshio_admission::{DiskPriority, MemoryPriority};
 use kuroshio_proto::limits::MAX_FAILED_CHECK_BYTES;
 use kuroshio_proto::transfer::{ERASURE_KEY, build_purge_key};
 use kuroshio_proto::{Bundle, DatabaseId, Key, KeyRange, codec};

@@ -4,7 +4,7 @@
 //! one: an eventual read of an active database, and a feed page with events. Both need the request's `min_revision`.
 
 use bytes::Bytes;
-use kuroshio_budget::Reservation;
+use kuroshio_admission::Reservation;
 use kuroshio_proto::{ChangesResponse, ReadIndex, RequestId, Response, ShardReply, UnknownReason};
 use kuroshio_storage::StorageError;
 

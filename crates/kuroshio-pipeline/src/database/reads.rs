@@ -8,9 +8,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kuroshio_budget::DiskPriority;
+use kuroshio_admission::{DequeueDecision, DiskPriority, FairQueue, ItemLimits, TARGET_DELAY_US};
 use kuroshio_proto::UnknownReason;
-use kuroshio_scheduler::{DequeueDecision, FairQueue, ItemLimits, TARGET_DELAY_US};
 use kuroshio_storage::StorageError;
 
 use super::Database;

@@ -10,7 +10,7 @@
 use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
-use kuroshio_budget::Reservation;
+use kuroshio_admission::Reservation;
 use kuroshio_proto::limits::UNRESERVED_RESULT_BYTES;
 use kuroshio_proto::transfer::{ExportedOutcome, RequestStatus};
 use kuroshio_proto::{BundleHash, RequestId, codec};

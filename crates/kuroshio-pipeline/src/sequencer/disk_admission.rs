@@ -1,6 +1,6 @@
 //! What a bundle reserves from the disk budgets, and with which priority.
 
-use kuroshio_budget::DiskPriority;
+use kuroshio_admission::DiskPriority;
 use kuroshio_proto::SpaceEffect;
 use kuroshio_proto::limits::MAX_OUTPUT_BYTES;
 

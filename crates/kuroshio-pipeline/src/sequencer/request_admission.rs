@@ -1,6 +1,6 @@
 //! Decides whether a bundle or cancellation takes a sequence number, and reserves what its evaluation may write.
 
-use kuroshio_budget::DiskPriority;
+use kuroshio_admission::DiskPriority;
 use kuroshio_proto::limits::{MAX_PURGE_BYTES, MAX_PURGE_COUNT};
 use kuroshio_proto::{Bundle, Check, DatabaseId, Expiry};
 

@@ -1,5 +1,6 @@
 //! The memory that a pipeline has allocated stays near its budget while its databases multiply.
 
+use kuroshio_admission::NodeBudget;
 use kuroshio_proto::limits::MAX_PURGE_COUNT;
 use kuroshio_proto::*;
 use kuroshio_storage::MemoryStore;
@@ -7,7 +8,7 @@ use kuroshio_testing::CountingAllocator;
 
 use super::host::Host;
 use super::scenarios::{DATABASE, build_add};
-use crate::{NodeBudget, PipelineConfig};
+use crate::PipelineConfig;
 
 #[global_allocator]
 static ALLOCATOR: CountingAllocator = CountingAllocator;

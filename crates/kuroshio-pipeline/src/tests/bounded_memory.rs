@@ -5,12 +5,13 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Wake;
 
+use kuroshio_admission::NodeBudget;
 use kuroshio_proto::*;
 
 use super::host::{Host, build_route};
 use super::scenarios::{DATABASE, OTHER_DATABASE, build_add, build_set, get_unknown_reason, start_host};
+use crate::PipelineConfig;
 use crate::job::Task;
-use crate::{NodeBudget, PipelineConfig};
 
 const VALUE_BYTES: usize = 60_000;
 const CHECK_COUNT: u32 = 80;

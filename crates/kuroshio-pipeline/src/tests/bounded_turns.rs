@@ -2,13 +2,14 @@
 //!
 //! The tests count finished requests, and not the pipeline's own estimates or time.
 
+use kuroshio_admission::NodeBudget;
 use kuroshio_proto::limits::*;
 use kuroshio_proto::*;
 use kuroshio_storage::MemoryStore;
 
 use super::host::Host;
 use super::scenarios::{DATABASE, build_add, build_set};
-use crate::{NodeBudget, PipelineConfig};
+use crate::PipelineConfig;
 
 const NEIGHBOR: DatabaseId = DatabaseId(DATABASE.0 + 1_000_000);
 /// The databases, and the requests of each.

@@ -32,8 +32,8 @@ fn generate_damage() -> impl Strategy<Value = Damage> {
     (prop::collection::vec(any::<(Index, u8)>(), 0..6), any::<Option<Index>>())
 }
 
-fn create_reservations() -> Vec<kuroshio_budget::Reservation> {
-    let budget = crate::NodeBudget::new(0);
+fn create_reservations() -> Vec<kuroshio_admission::Reservation> {
+    let budget = kuroshio_admission::NodeBudget::new(0);
     list_ids().iter().map(|_| budget.get_result_budget().create_reservation(None)).collect()
 }
 
@@ -91,7 +91,7 @@ proptest! {
         let store = MemoryStore::new();
         store.write_batch(&batch).unwrap();
         let view = StoreView { snapshot: &*store.take_snapshot(), key_space, mode: ReadMode::Blocking };
-        let limit = crate::NodeBudget::new(0).build_result_limit(kuroshio_proto::NodeId(0), None);
+        let limit = kuroshio_admission::NodeBudget::new(0).build_result_limit(kuroshio_proto::NodeId(0), None);
         let mut feed_read = FeedRead { limit, after: 0.into(), last_sequence: 3, selection: Selection::Export(Default::default()), includes_purges: true, trimmed: 0.into(), applied: 3.into(), unapplied_records: Vec::new(), suspended: None };
         let results = [
             Row::load_record(view, &get_key()).is_ok(),

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_budget::{DiskBudget, DiskSpace};
+use kuroshio_admission::{DiskBudget, DiskSpace, NodeBudget};
 use kuroshio_proto::{
     DatabaseId, FencedRoute, NodeId, Now, Operation, OperationResult, ReplyAddress, Route, ShardId,
     ShardReply, codec,
@@ -14,7 +14,7 @@ use kuroshio_storage::{Direction, MemoryStore, ReadMode, StateStore, Table, Writ
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use crate::{Applier, NodeBudget, Pipeline, PipelineConfig, PipelineJob, PipelineJobResult};
+use crate::{Applier, Pipeline, PipelineConfig, PipelineJob, PipelineJobResult};
 
 pub const SHARD: ShardId = ShardId(7);
 pub const START_MS: u64 = 1_800_000_000_000;

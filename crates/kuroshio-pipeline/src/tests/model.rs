@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
+use kuroshio_admission::{NodeBudget, ResultLimit};
 use kuroshio_proto::*;
 use kuroshio_storage::{MemoryStore, MemoryStoreOptions, ScanLimits, StateStore, StoreSnapshot, Table};
 use rand::rngs::StdRng;
@@ -26,9 +27,7 @@ use crate::format::entry::{BatchRecord, decode_entry};
 use crate::format::feed_record::FeedRecordReader;
 use crate::format::layout::Section;
 use crate::format::row::Row;
-use crate::{
-    CommittedView, NodeBudget, PipelineConfig, ReadProgress, ResultLimit, SnapshotRead, UnappliedIndex,
-};
+use crate::{CommittedView, PipelineConfig, ReadProgress, SnapshotRead, UnappliedIndex};
 
 const STEP_COUNT: u64 = 1500;
 

@@ -1,13 +1,14 @@
 //! Properties that random schedules do not reach or do not measure: costs, capacities and size limits.
 
 use bytes::Bytes;
+use kuroshio_admission::NodeBudget;
 use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_RANGE_KEY_COUNT};
 use kuroshio_proto::*;
 use kuroshio_storage::{MemoryStore, StateStore, StorageError, Table, WriteBatch};
 
 use super::full_disk::{AVAILABLE_BYTES, NO_GROWTH_BYTES};
 use super::host::{Host, SHARD, START_MS};
-use crate::{Applier, NodeBudget, PipelineConfig};
+use crate::{Applier, PipelineConfig};
 
 pub const DATABASE: DatabaseId = DatabaseId::FIRST_TENANT;
 pub const OTHER_DATABASE: DatabaseId = DatabaseId(DATABASE.0 + 1);

@@ -8,7 +8,7 @@
 //!   A follower that makes no progress neither limits the proposals nor retains more log, and it retains none on a
 //!   node that has too much.
 
-use kuroshio_budget::DiskPriority;
+use kuroshio_admission::DiskPriority;
 use raft::ProgressState;
 
 use super::Leader;

@@ -1,6 +1,6 @@
 //! The disk space of the members, as far as it limits the leader's pipeline and elections.
 
-use kuroshio_budget::{DiskCredit, DiskPriority};
+use kuroshio_admission::{DiskCredit, DiskPriority};
 
 use super::Leader;
 use crate::context::Context;

@@ -1,6 +1,6 @@
 //! The leader's heartbeat rounds, and what their replies permit: quiescence, and the stop of a voter.
 
-use kuroshio_budget::DiskPriority;
+use kuroshio_admission::DiskPriority;
 use kuroshio_proto::NodeId;
 
 use super::Leader;

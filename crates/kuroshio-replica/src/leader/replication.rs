@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use kuroshio_budget::{DiskCredit, DiskPriority, ENTRY_SPACE_FACTOR};
+use kuroshio_admission::{DiskCredit, DiskPriority, ENTRY_SPACE_FACTOR};
 use kuroshio_proto::NodeId;
 use kuroshio_storage::LogReader;
 use raft::ProgressState;

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::task::Poll;
 
-use kuroshio_pipeline::{CommittedView, ReadProgress, ResultLimit, SnapshotRead};
+use kuroshio_admission::ResultLimit;
+use kuroshio_pipeline::{CommittedView, ReadProgress, SnapshotRead};
 use kuroshio_proto::{
     Authentication, DatabaseId, Flow, Operation, ReplyAddress, RequestClass, Route, ShardReply, ShardRequest,
 };

@@ -3,7 +3,7 @@
 //! Each attempt takes the disk to its reserve, where the node's other shards refuse growth. So the next one waits until
 //! the shard is smaller or the disk has more space, and otherwise for an increasing delay.
 
-use kuroshio_budget::DiskPriority;
+use kuroshio_admission::DiskPriority;
 
 use crate::context::Context;
 

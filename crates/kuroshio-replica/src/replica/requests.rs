@@ -2,11 +2,11 @@
 
 use std::sync::LazyLock;
 
+use kuroshio_admission::{DequeueDecision, FairQueue, ItemLimits, TARGET_DELAY_US, TurnBudget};
 use kuroshio_proto::{
     Flow, IncomingRequest, MoveStep, NodeId, Now, Operation, ReplyAddress, RequestClass, ShardReply,
     ShardRequest, Shortage, Unknown, UnknownReason,
 };
-use kuroshio_scheduler::{DequeueDecision, FairQueue, ItemLimits, TARGET_DELAY_US, TurnBudget};
 
 use crate::Replica;
 use crate::leader::Leader;

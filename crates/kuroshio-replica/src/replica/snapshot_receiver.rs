@@ -14,7 +14,7 @@
 //! offer, so that the sources abandon the transfer. If it lacks disk space, it then deletes its partial copy.
 
 use bytes::Bytes;
-use kuroshio_budget::{DiskPriority, SpaceKind};
+use kuroshio_admission::{DiskPriority, SpaceKind};
 use kuroshio_proto::NodeId;
 use kuroshio_storage::WriteBatch;
 

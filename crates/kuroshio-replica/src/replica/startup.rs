@@ -9,8 +9,7 @@ use std::collections::{BTreeMap, btree_map};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_budget::SpaceKind;
-use kuroshio_pipeline::NodeBudget;
+use kuroshio_admission::{NodeBudget, SpaceKind};
 use kuroshio_proto::{DiskId, NodeId, Now, ShardId};
 use kuroshio_storage::{
     FileSystem, Log, LogOptions, LogReader, ReadMode, RecoveredShard, StateStore, StorageError,

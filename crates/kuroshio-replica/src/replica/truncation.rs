@@ -1,6 +1,6 @@
 //! Truncates the log up to the position that a flush has made durable, except for what other members still need.
 
-use kuroshio_budget::DiskPriority;
+use kuroshio_admission::DiskPriority;
 use kuroshio_storage::LogRecord;
 
 use crate::Replica;

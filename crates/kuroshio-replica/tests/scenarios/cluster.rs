@@ -9,10 +9,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kuroshio_budget::{DiskBudget, DiskSpace};
+use kuroshio_admission::{DiskBudget, DiskSpace, NodeBudget};
 use kuroshio_catalog::{ShardPurpose, ShardRecord, ShardState, Survive, Topology};
 use kuroshio_core::*;
-use kuroshio_pipeline::NodeBudget;
 use kuroshio_proto::*;
 use kuroshio_replica::*;
 use kuroshio_storage::*;

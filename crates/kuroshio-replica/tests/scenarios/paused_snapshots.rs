@@ -1,6 +1,6 @@
 //! A snapshot that its recipient cannot write holds no disk space. Durations are in virtual time.
 
-use kuroshio_budget::DiskSpace;
+use kuroshio_admission::DiskSpace;
 use kuroshio_proto::{DatabaseSettings, Operation, Value};
 use kuroshio_replica::JobKind;
 

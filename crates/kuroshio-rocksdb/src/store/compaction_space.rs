@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use kuroshio_budget::{DiskBudget, DiskPriority, DiskReservation, SpaceKind};
+use kuroshio_admission::{DiskBudget, DiskPriority, DiskReservation, SpaceKind};
 use kuroshio_storage::{StorageError, Table};
 use rocksdb::properties;
 

@@ -3,8 +3,8 @@
 //! This serves the requests that cannot return to the queue of their flow. Those of one shard and class are a backlog like that of a
 //! queue: if it keeps growing while it is served, refusals are final.
 
+use kuroshio_admission::OverloadDetector;
 use kuroshio_proto::ShardId;
-use kuroshio_scheduler::OverloadDetector;
 
 use super::scheduling::is_scheduled;
 use super::{Pending, Router, Target};

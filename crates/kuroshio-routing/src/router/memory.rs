@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use kuroshio_budget::{ShareTable, TokenCharge, TokenShares, compute_free_bytes, compute_holder_bytes};
+use kuroshio_admission::{ShareTable, TokenCharge, TokenShares, compute_free_bytes, compute_holder_bytes};
 use kuroshio_proto::{DatabaseId, RegionId, ShardRequest};
 
 use super::silence::SilenceTable;

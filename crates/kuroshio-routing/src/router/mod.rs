@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use kuroshio_budget::{ByteBudget, TokenShares};
+use kuroshio_admission::{ByteBudget, TokenShares};
 use kuroshio_proto::{
     NodeId, Now, OperationResult, RegionId, ReplyAddress, Route, ShardId, ShardRequest, Unknown,
     UnknownReason, codec,

@@ -9,11 +9,11 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use kuroshio_proto::{Flow, RegionId, RequestClass, RequestError, ShardRequest, Shortage, UnknownReason};
-use kuroshio_scheduler::{
+use kuroshio_admission::{
     DequeueDecision, FairQueue, GrowthTracker, ItemLimits, MIN_START_DELAY_US, Permit, RequestWindow,
     ResultKind, StallDetector, WindowPolicy,
 };
+use kuroshio_proto::{Flow, RegionId, RequestClass, RequestError, ShardRequest, Shortage, UnknownReason};
 
 use super::late_answers::ExpiredRequests;
 use super::{Origin, Pending, Router, Target, encode_unknown};

@@ -10,7 +10,7 @@ mod os;
 use std::ops::Range;
 use std::sync::Arc;
 
-use kuroshio_budget::DiskBudget;
+use kuroshio_admission::DiskBudget;
 
 use crate::{StorageError, WritePacer};
 

@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kuroshio_budget::DiskBudget;
+use kuroshio_admission::DiskBudget;
 use rustix::fs::FallocateFlags;
 
 use super::{File, FileSystem};

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use kuroshio_budget::{DiskPriority, SpaceKind};
+use kuroshio_admission::{DiskPriority, SpaceKind};
 
 use super::SegmentedStore;
 use super::extent::{Extent, Location, scan_extents_of_ranges};

@@ -16,7 +16,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use kuroshio_budget::{DiskBudget, DiskPriority, DiskReservation, SpaceKind};
+use kuroshio_admission::{DiskBudget, DiskPriority, DiskReservation, SpaceKind};
 use kuroshio_proto::codec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 

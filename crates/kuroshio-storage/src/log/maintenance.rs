@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use kuroshio_budget::{DiskPriority, SpaceKind};
+use kuroshio_admission::{DiskPriority, SpaceKind};
 
 use super::manifest::{Manifest, format_segment_name};
 use super::relocation::{RelocationSource, SegmentEntries};

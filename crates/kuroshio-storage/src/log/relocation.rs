@@ -9,7 +9,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use kuroshio_budget::{DiskPriority, DiskReservation, SpaceKind};
+use kuroshio_admission::{DiskPriority, DiskReservation, SpaceKind};
 use kuroshio_proto::ShardId;
 
 use super::frame::SegmentPosition;

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use kuroshio_pipeline::{Applier, CommittedView, NodeBudget, ReadProgress, SnapshotRead};
+use kuroshio_admission::NodeBudget;
+use kuroshio_pipeline::{Applier, CommittedView, ReadProgress, SnapshotRead};
 use kuroshio_proto::{
     Consistency, DatabaseId, EntryPosition, NodeId, ReadRequest, Response, ShardId, ShardReply,
 };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_budget::DiskBudget;
+use kuroshio_admission::DiskBudget;
 use kuroshio_catalog::{ControlStorage, MemoryControlStorage};
 use kuroshio_core::NodeWatermarks;
 use kuroshio_pipeline::decode_history_time_ms;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use kuroshio_budget::ByteBudget;
+use kuroshio_admission::ByteBudget;
 use kuroshio_catalog::{Catalog, Topology};
 use kuroshio_feed::{FeedHost, FeedHub, FeedMemory};
 use kuroshio_proto::{MessagePriority, NodeId};

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, StreamExt};
-use kuroshio_budget::{DiskBudget, DiskSpace};
+use kuroshio_admission::{DiskBudget, DiskSpace, NodeBudget, RefusalQueue};
 use kuroshio_catalog::{Catalog, ReplicaAction, ShardRecord};
 use kuroshio_core::{
     CoreConfig, HostUsage, NodeCore, NodeOutput, NodeWatermarks, Outputs, ShardHandle, ShardInput,
@@ -15,13 +15,11 @@ use kuroshio_core::{
 };
 use kuroshio_feed::FeedHub;
 use kuroshio_moves::MoveDriver;
-use kuroshio_pipeline::NodeBudget;
 use kuroshio_placement::{NodeSample, PlacementHost, ShardSample};
 use kuroshio_proto::{DiskId, MessagePriority, NodeId, Now, RegionId, RequestError, ShardId, UnknownReason};
 use kuroshio_read_replica::ReadReplicaOutput;
 use kuroshio_replica::{Job, JobKind, JobResult, Replica, ReplicaConfig, Timing};
 use kuroshio_routing::{ClusterClient, Delivery, ServiceId, decode_result, is_ok_result};
-use kuroshio_scheduler::RefusalQueue;
 use kuroshio_storage::{SegmentedStore, StorageError};
 use parking_lot::Mutex;
 use rand::Rng;

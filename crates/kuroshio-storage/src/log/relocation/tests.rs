@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_budget::DiskSpace;
+use kuroshio_admission::DiskSpace;
 use kuroshio_proto::ShardId;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

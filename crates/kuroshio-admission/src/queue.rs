@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::hash::Hash;
 
-use kuroshio_budget::{compute_free_bytes, compute_holder_bytes};
+use crate::{compute_free_bytes, compute_holder_bytes};
 
 use crate::lanes::Lanes;
 use crate::{DeterministicMap, MIN_START_DELAY_US, OverloadDetector, TARGET_DELAY_US};

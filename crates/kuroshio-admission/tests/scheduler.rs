@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use kuroshio_scheduler::{
+use kuroshio_admission::{
     DequeueDecision, FairQueue, ItemLimits, RequestWindow, ResultKind, StallDetector, TARGET_DELAY_US,
     TurnBudget, WindowPolicy,
 };

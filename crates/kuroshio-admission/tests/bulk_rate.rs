@@ -1,6 +1,6 @@
 //! The bulk rate against models of a node, in virtual time.
 
-use kuroshio_scheduler::BulkRate;
+use kuroshio_admission::BulkRate;
 
 #[derive(Default)]
 struct Node {

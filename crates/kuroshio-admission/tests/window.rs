@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use kuroshio_scheduler::{Permit, RequestWindow, ResultKind, WindowPolicy};
+use kuroshio_admission::{Permit, RequestWindow, ResultKind, WindowPolicy};
 
 const CALLER_COUNT: usize = 10_000;
 const CAPACITY_PER_MS: u64 = 40;

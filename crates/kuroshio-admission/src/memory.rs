@@ -3,12 +3,8 @@
 //! A holder may reserve at most twice the memory that is still free. One holder can therefore use two thirds of the
 //! limit, and `n` overloaded holders leave `1 / (2n + 1)` of it to the others. Each [`MemoryPriority`] leaves a part
 //! to the higher ones, so large reservations never exclude small ones, not even those of the same holder.
-//!
-//! [`DiskBudget`] bounds the disk space.
 
-mod disk;
 mod partition;
-mod share_table;
 mod wait_queue;
 
 use std::sync::atomic::AtomicUsize;
@@ -19,13 +15,10 @@ use bytes::Bytes;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{Shortage, Unknown, UnknownReason};
 
-pub use self::disk::{
-    DiskBudget, DiskCredit, DiskPriority, DiskReservation, DiskSpace, ENTRY_SPACE_FACTOR, SpaceKind,
-};
 pub use self::partition::PartitionCharge;
-pub use self::share_table::{ShareCharge, ShareTable, TokenCharge, TokenShares, compute_holder_bytes};
 pub use self::wait_queue::MemoryClaim;
 use self::wait_queue::WaitQueue;
+use crate::ShareTable;
 
 /// A holder of less than 1/16 of a limit may add a buffer that exceeds its share.
 const SMALL_HOLDER_DIVISOR: usize = 16;

@@ -9,16 +9,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use kuroshio_budget::{ByteBudget, TokenCharge, TokenShares, compute_free_bytes, compute_holder_bytes};
-use kuroshio_proto::{Authentication, Check, KeyRange, MoveStep, NodeId, Operation, ReadRequest};
-use kuroshio_scheduler::BulkRate;
+use kuroshio_proto::{Authentication, NodeId};
 
-use crate::ResultLimit;
+use crate::{BulkRate, ByteBudget, TokenCharge, TokenShares, compute_free_bytes, compute_holder_bytes};
 
 /// Fits more than 80,000 small bundles of one database.
 const MIN_IN_FLIGHT_BYTES: usize = 64 << 20;
-const REQUEST_OVERHEAD_BYTES: usize = 320;
-const OPERATION_OVERHEAD_BYTES: usize = 128;
 
 /// The memory and the bulk rate that the shards of one node share.
 #[derive(Debug)]
@@ -83,7 +79,7 @@ impl NodeBudget {
 
     /// Returns the budget of the bundles that need far more memory than their size. They count as in flight too.
     /// Shards that span regions have their own, because a slow link can keep it full for minutes.
-    pub(crate) fn get_expansion_budget(&self, spans_regions: bool) -> &Arc<ByteBudget> {
+    pub fn get_expansion_budget(&self, spans_regions: bool) -> &Arc<ByteBudget> {
         &self.expansions[usize::from(spans_regions)]
     }
 
@@ -93,7 +89,7 @@ impl NodeBudget {
     }
 
     /// Returns the budget of the request records that the sweeps of erasures are decoding, or have rewritten and not applied.
-    pub(crate) fn get_sweep_budget(&self) -> &Arc<ByteBudget> {
+    pub fn get_sweep_budget(&self) -> &Arc<ByteBudget> {
         &self.swept_records
     }
 
@@ -149,9 +145,21 @@ impl NodeBudget {
     }
 }
 
+/// The memory that the result of one read may use.
+#[derive(Clone)]
+pub struct ResultLimit {
+    /// The node's budget for read results.
+    pub budget: Arc<ByteBudget>,
+    /// The node that waits for the result, whose share of `budget` it uses.
+    pub requester: NodeId,
+    /// The size above which the result is replaced by `Response::ResultTooLarge`.
+    pub max_result_bytes: usize,
+}
+
 /// One pipeline's use of one node-wide total.
 #[derive(Default)]
-pub(crate) struct Usage {
+pub struct Usage {
+    /// The pipeline's current part.
     pub own_bytes: usize,
     published_bytes: usize,
 }
@@ -170,13 +178,17 @@ impl Usage {
 }
 
 /// One pipeline's part of a [`NodeBudget`]. It writes the shared totals once per loop iteration.
-pub(crate) struct BudgetShare {
+pub struct BudgetShare {
+    /// The whole budget.
     pub node: Arc<NodeBudget>,
+    /// The memory of requests in flight.
     pub in_flight: Usage,
+    /// The memory of caches.
     pub cache: Usage,
 }
 
 impl BudgetShare {
+    /// Adds a pipeline to `node`.
     pub fn new(node: Arc<NodeBudget>) -> Self {
         node.pipeline_count.fetch_add(1, Relaxed);
         Self { node, in_flight: Usage::default(), cache: Usage::default() }
@@ -217,6 +229,7 @@ impl BudgetShare {
             && self.cache.own_bytes > max_bytes / self.node.pipeline_count.load(Relaxed)
     }
 
+    /// Updates the node's totals.
     pub fn publish_usage(&mut self) {
         self.in_flight.publish_usage(&self.node.in_flight_bytes);
         self.cache.publish_usage(&self.node.cache_bytes);
@@ -234,56 +247,10 @@ impl Drop for BudgetShare {
 
 /// Subtracts `size_bytes` from a counter to which they were added. A counter that wrapped would refuse every request.
 #[track_caller]
-pub(crate) fn release_bytes(charged_bytes: &mut usize, size_bytes: usize) {
+pub fn release_bytes(charged_bytes: &mut usize, size_bytes: usize) {
     assert!(
         size_bytes <= *charged_bytes,
         "{size_bytes} bytes are released, but only {charged_bytes} are charged"
     );
     *charged_bytes -= size_bytes;
-}
-
-fn get_range_bytes(range: &KeyRange) -> usize {
-    range.start.len() + range.end.len()
-}
-
-fn add_operation(total_bytes: usize, payload_bytes: usize) -> usize {
-    total_bytes + OPERATION_OVERHEAD_BYTES + payload_bytes
-}
-
-/// Estimates the memory that `read` occupies until it is answered.
-pub(crate) fn estimate_read_cost_bytes(read: &ReadRequest) -> usize {
-    let range_sizes = read.ranges.iter().map(|read| get_range_bytes(&read.range));
-    read.keys
-        .iter()
-        .map(|key| key.len())
-        .chain(range_sizes)
-        .chain(read.ranks.iter().map(|read| read.get_size_bytes()))
-        .fold(REQUEST_OVERHEAD_BYTES, add_operation)
-}
-
-/// Estimates the memory that `operation` occupies until it is answered and applied.
-pub(crate) fn estimate_cost_bytes(operation: &Operation) -> usize {
-    match operation {
-        Operation::Commit { bundle, .. } => {
-            let check_sizes = bundle.checks.iter().map(|check| match check {
-                Check::Versionstamp { key, .. } | Check::Counter { key, .. } => key.len(),
-                Check::Equals { key, expected } => key.len() + expected.get_size_bytes(),
-                Check::RangeUnchanged(token) => get_range_bytes(&token.range),
-                Check::CountAtMost { range, .. } => get_range_bytes(range),
-            });
-            let mutation_sizes = bundle.iter_footprints().map(|footprint| footprint.request_bytes);
-            check_sizes.chain(mutation_sizes).fold(REQUEST_OVERHEAD_BYTES, add_operation)
-        }
-        Operation::Read(read) => estimate_read_cost_bytes(read),
-        Operation::Changes(changes) => {
-            let keys = changes.filter.get_keys().iter().chain(changes.filter.get_prefixes());
-            keys.chain(&changes.prefix)
-                .map(|key| key.len())
-                .fold(add_operation(REQUEST_OVERHEAD_BYTES, 0), add_operation)
-        }
-        Operation::Move { step: MoveStep::WriteChunk(chunk), .. } => {
-            REQUEST_OVERHEAD_BYTES + chunk.writes.len()
-        }
-        _ => REQUEST_OVERHEAD_BYTES,
-    }
 }
