@@ -14,10 +14,12 @@ pub struct ProtocolVersion(pub u16);
 impl ProtocolVersion {
     /// The first version from which a rolling upgrade works, and that of a cluster which has recorded none.
     pub const FIRST: Self = Self(7);
-    /// The successor of [`Self::FIRST`]. `docs/reference/formats.md` lists what it adds.
+    /// The version of release `a86b05b0`.
     pub const V8: Self = Self(8);
+    /// The successor of [`Self::V8`]. `docs/reference/formats.md` lists what it adds.
+    pub const V9: Self = Self(9);
     /// The version of this program.
-    pub const LATEST: Self = Self::V8;
+    pub const LATEST: Self = Self::V9;
 
     /// Returns the successor.
     pub const fn get_next(self) -> Self {
