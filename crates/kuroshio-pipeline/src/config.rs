@@ -34,6 +34,32 @@ pub struct PipelineConfig {
     /// The number of bundles from which a job encodes an entry, or frees applied values, while the event loop resolves
     /// later batches. A host without a second core sets `usize::MAX`. See `journal/decisions/serial-section.md`.
     pub parallel_bundle_count: usize,
+    /// When databases freeze their buffers.
+    pub buffers: BufferConfig,
+}
+
+/// The limits of the write buffers of large databases.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct BufferConfig {
+    /// The `size_bytes` from which a database gets partitions. `u64::MAX` suits a host that drives no checkpoints.
+    pub max_local_database_bytes: u64,
+    /// The size at which the active buffer is frozen, once the previous one is dropped.
+    pub freeze_bytes: u64,
+    /// The age of its first write at which a smaller one is frozen.
+    pub freeze_age_ms: u64,
+    /// The size of the active buffer at which bundles are refused as `overloaded`. It is at least `freeze_bytes`.
+    pub max_buffer_bytes: u64,
+}
+
+impl Default for BufferConfig {
+    fn default() -> Self {
+        Self {
+            max_local_database_bytes: u64::MAX,
+            freeze_bytes: 256 << 20,
+            freeze_age_ms: 600_000,
+            max_buffer_bytes: 4 << 30,
+        }
+    }
 }
 
 impl Default for PipelineConfig {
@@ -52,6 +78,7 @@ impl Default for PipelineConfig {
             slice_work_ns: 1_024_000,
             max_small_row_count: 16_384,
             parallel_bundle_count: 64,
+            buffers: BufferConfig::default(),
         }
     }
 }

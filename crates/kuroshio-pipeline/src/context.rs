@@ -4,7 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use kuroshio_admission::{BudgetShare, ByteBudget, DiskPriority, Reservation, ResultLimit};
-use kuroshio_proto::{DatabaseId, MoveAssignment, NodeId, Now, ShardId, Value};
+use kuroshio_proto::{
+    BaseFetch, CheckpointAssignment, DatabaseId, MoveAssignment, NodeId, Now, ShardId, Value,
+};
 use kuroshio_storage::{StateStore, StoreSnapshot};
 
 use crate::backup_leases::BackupLeases;
@@ -68,6 +70,8 @@ pub(crate) struct Context {
     /// The jobs that are ready or running.
     pub unfinished_job_count: usize,
     pub move_assignments: Vec<MoveAssignment>,
+    pub checkpoint_assignments: Vec<CheckpointAssignment>,
+    pub base_fetches: Vec<BaseFetch>,
     pub routes: RouteConfirmations,
     /// The databases in which a move, a read, evaluation or expiry continues only after their batches are applied.
     pub databases_awaiting_apply: BTreeSet<DatabaseId>,

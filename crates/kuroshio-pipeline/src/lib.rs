@@ -65,7 +65,7 @@ mod write_set;
 mod writer;
 
 pub use applier::Applier;
-pub use config::PipelineConfig;
+pub use config::{BufferConfig, PipelineConfig};
 pub use database_copy::DatabaseCopy;
 pub use format::layout::decode_history_time_ms;
 pub use inspection::{

@@ -15,8 +15,8 @@ use indexmap::IndexMap;
 use itertools::Itertools;
 use kuroshio_admission::{BudgetShare, DiskBudget, DiskCredit, NodeBudget};
 use kuroshio_proto::{
-    DatabaseId, FenceSet, FencedRoute, MoveAssignment, Now, Operation, ProtocolVersion, ReplyAddress, Route,
-    ShardId, ShardReply, codec,
+    BaseFetch, BaseResult, CheckpointAssignment, DatabaseId, FenceSet, FencedRoute, MoveAssignment, Now,
+    Operation, ProtocolVersion, ReplyAddress, Route, ShardId, ShardReply, codec,
 };
 use kuroshio_storage::{StateStore, StorageError};
 use xxhash_rust::xxh3::xxh3_64;
@@ -108,6 +108,8 @@ impl Pipeline {
             ready_jobs: VecDeque::new(),
             unfinished_job_count: 0,
             move_assignments: Vec::new(),
+            checkpoint_assignments: Vec::new(),
+            base_fetches: Vec::new(),
             routes: Default::default(),
             databases_awaiting_apply: BTreeSet::new(),
             memory_waiters: MemoryWaiters::new(Waker::noop().clone()),
@@ -387,6 +389,21 @@ impl Pipeline {
     /// Returns the unfinished moves that the host must drive. Each is returned once per epoch.
     pub fn take_move_assignments(&mut self) -> Vec<MoveAssignment> {
         std::mem::take(&mut self.context.move_assignments)
+    }
+
+    /// Returns the frozen buffers that the host must write to their partitions. Each is returned at least once per epoch.
+    pub fn take_checkpoint_assignments(&mut self) -> Vec<CheckpointAssignment> {
+        std::mem::take(&mut self.context.checkpoint_assignments)
+    }
+
+    /// Returns the reads of partitions for which tasks wait. The host passes one result of each to [`Self::handle_base_result`].
+    pub fn take_base_fetches(&mut self) -> Vec<BaseFetch> {
+        std::mem::take(&mut self.context.base_fetches)
+    }
+
+    /// Accepts the result of this pipeline's fetch `id`.
+    pub fn handle_base_result(&mut self, now: Now, _id: u64, _result: BaseResult) {
+        self.context.now = now;
     }
 
     /// Returns the databases that wait for [`Self::confirm_routes`], because the shard has lost commits.

@@ -55,6 +55,7 @@ impl RequestClass {
             | Operation::Delete { .. }
             | Operation::Shard(_)
             | Operation::Move { .. }
+            | Operation::Checkpoint(_)
             | Operation::Forwarded { .. } => Self::Control,
         }
     }

@@ -98,6 +98,8 @@ pub enum Operation {
         /// The catalog's revision of the database. The operation has no effect on a later one, or on another incarnation.
         revision: u64,
     },
+    /// Performs a step of a checkpoint on the owner of a large database. From cluster version 9.
+    Checkpoint(Box<crate::CheckpointStep>),
 }
 
 /// One listing of a backup that follows its databases.
@@ -371,6 +373,10 @@ pub enum Response {
         /// The leader's monotonic time at which the closure began. It changes whenever the database may have taken a commit.
         start_us: u64,
     },
+    /// Answers `Checkpoint`.
+    Checkpoint(Box<crate::CheckpointStatus>),
+    /// Answers [`crate::CheckpointStep::ReadBuffer`].
+    Buffer(crate::BufferPage),
 }
 
 /// The result of an [`Operation`].

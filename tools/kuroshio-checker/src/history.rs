@@ -64,6 +64,8 @@ impl Call {
             | Response::FollowedHeads { .. }
             | Response::Closure { .. }
             | Response::PendingClosure { .. }
+            | Response::Checkpoint(_)
+            | Response::Buffer(_)
             | Response::ReadIndex(_)
             | Response::Incarnation(_)
             | Response::ReadReplicas(_)

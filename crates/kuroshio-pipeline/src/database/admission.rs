@@ -109,7 +109,7 @@ impl Database {
             Operation::Forwarded { generation, operation } => {
                 return self.admit_forwarded_request(waiter, generation, &operation, context);
             }
-            Operation::Shard(_) => {
+            Operation::Shard(_) | Operation::Checkpoint(_) => {
                 let error = InvalidRequest::new("operation is Shard, expected an operation on a database");
                 return context.gate.send_reply(waiter, encode_result(&Err(error.into())));
             }

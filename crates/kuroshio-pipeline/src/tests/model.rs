@@ -116,6 +116,7 @@ impl Simulation {
             slice_row_count: generator.choose_value(&[1, 4, 2048]),
             max_small_row_count: generator.choose_value(&[0, 0, 8, 1000]),
             parallel_bundle_count: generator.choose_value(&[2, usize::MAX]),
+            buffers: crate::BufferConfig::default(),
         };
         let not_cached_probability = generator.choose_value(&[0.0, 0.2, 1.0]);
         let store = MemoryStore::with_options(MemoryStoreOptions {
