@@ -28,6 +28,8 @@ pub struct GeneratorShare {
     pub generator: usize,
     /// The fraction of each client region's transactions.
     pub region_fractions: Vec<f64>,
+    /// The number of its clients in each region, which is positive wherever the fraction is.
+    pub client_counts: Vec<usize>,
 }
 
 /// The work of one worker.
@@ -75,13 +77,26 @@ impl Assignment {
         let generator_count = count_generators(&workers[worker]);
         let generators = (0..generator_count).map(|index| {
             let mut region_fractions = vec![0.0; region_workers.len()];
+            let mut client_counts = vec![0; region_workers.len()];
             for (position, &region) in regions.iter().enumerate() {
                 let start = (position * generator_count).max(index * regions.len());
                 let end = ((position + 1) * generator_count).min((index + 1) * regions.len());
                 let region_length = generator_count * region_workers[region].len();
                 region_fractions[region] = end.saturating_sub(start) as f64 / region_length as f64;
+                if start < end {
+                    // Rounding the bounds, not the lengths, keeps the sum over the region's generators exact.
+                    let worker_start =
+                        generator_count * region_workers[region].partition_point(|&other| other < worker);
+                    let count_earlier_clients = |bound: usize| {
+                        (worker_start + bound - position * generator_count)
+                            * plan.workload.client.count as usize
+                            / region_length
+                    };
+                    client_counts[region] =
+                        (count_earlier_clients(end) - count_earlier_clients(start)).max(1);
+                }
             }
-            GeneratorShare { generator: first_generator + index, region_fractions }
+            GeneratorShare { generator: first_generator + index, region_fractions, client_counts }
         });
         Ok(Self { worker, generators: generators.collect(), region_workers })
     }

@@ -53,31 +53,43 @@ pub trait Connection: Send + Sync {
     ) -> Result<EncodedChanges, RequestError>;
 }
 
-/// One connection for each of some regions.
+/// The independent clients in each of some regions.
 #[derive(Clone)]
 pub struct RegionConnections {
-    connections: Vec<(usize, Arc<dyn Connection>)>,
+    /// No list is empty.
+    regions: Vec<(usize, Vec<Arc<dyn Connection>>)>,
 }
 
 impl RegionConnections {
-    /// Connects to each of `regions`.
+    /// Connects the given number of clients in each of `regions`.
     pub async fn connect_regions(
         connector: &dyn Connector,
         topology: &Topology,
-        regions: impl Iterator<Item = usize>,
+        regions: impl Iterator<Item = (usize, usize)>,
         timeouts: Timeouts,
     ) -> Result<Self> {
-        let connections = regions.map(|region| async move {
-            let connection = connector.connect_region(region, timeouts).await;
-            let name = &topology.region_names[region];
-            anyhow::Ok((region, connection.with_context(|| format!("connecting to region {name}"))?))
+        let regions = regions.filter(|&(_, count)| count > 0).map(|(region, client_count)| async move {
+            // Each client opens a connection to every gateway, so they start one after another.
+            let mut connections = Vec::new();
+            for _ in 0..client_count {
+                let connection = connector.connect_region(region, timeouts).await;
+                let name = &topology.region_names[region];
+                connections.push(connection.with_context(|| format!("connecting to region {name}"))?);
+            }
+            anyhow::Ok((region, connections))
         });
-        Ok(Self { connections: try_join_all(connections).await? })
+        Ok(Self { regions: try_join_all(regions).await? })
     }
 
-    /// Returns the connection of `region`, or the first one if `region` has none.
+    /// Returns the first client of `region`, or of the first region if `region` has none.
     pub fn get_connection(&self, region: usize) -> &Arc<dyn Connection> {
-        let connection = self.connections.iter().find(|(connected_region, _)| *connected_region == region);
-        &connection.unwrap_or(&self.connections[0]).1
+        self.select_connection(region, 0)
+    }
+
+    /// Like [`Self::get_connection`], but `hash` selects among the region's clients.
+    pub fn select_connection(&self, region: usize, hash: u64) -> &Arc<dyn Connection> {
+        let clients = self.regions.iter().find(|(connected_region, _)| *connected_region == region);
+        let (_, connections) = clients.unwrap_or(&self.regions[0]);
+        &connections[hash as usize % connections.len()]
     }
 }

@@ -30,6 +30,7 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use arguments::BenchArguments;
 
@@ -48,6 +49,9 @@ pub fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {
         (Some(cluster_path), Some(workload_path)) => {
             let workload = load_workload(workload_path, &arguments)
                 .with_context(|| format!("workload file {}", workload_path.display()))?;
+            // Each client has a socket to every gateway of its region.
+            let file_limit = getrlimit(Resource::Nofile);
+            setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })?;
             let cluster = sdk::load_cluster(cluster_path)?;
             // An unwritable path should fail before the run, and no older report should outlive a failed run.
             write_report_file(&arguments, b"")?;

@@ -142,7 +142,7 @@ impl Worker {
             generator_count: arguments.threads.map(usize::from),
             core_count: std::thread::available_parallelism().context("counting the cores")?.get(),
         };
-        let regions = spec.regions.iter().copied();
+        let regions = spec.regions.iter().map(|&region| (region, 1));
         let connections =
             RegionConnections::connect_regions(&*cluster.connector, &plan.topology, regions, SETUP_TIMEOUTS)
                 .await?;

@@ -10,10 +10,12 @@ use kuroshio_proto::{
     UnknownReason,
 };
 use tokio::sync::OwnedSemaphorePermit;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::feed_delay::{SAMPLE_INTERVAL, get_one_way_us};
 use super::schedule::Arrival;
 use super::{Generator, UnknownBundle};
+use crate::connection::Connection;
 use crate::history::{Record, RecordKind};
 use crate::plan::{Target, Transaction, TransactionId};
 use crate::report::statistics::{RequestKind, Sample};
@@ -27,6 +29,7 @@ type PendingOutcome<'a> = BoxFuture<'a, Result<OutcomeReply, RequestError>>;
 struct Execution<'a> {
     generator: &'a Generator,
     target: Target,
+    connection: &'a dyn Connection,
     sample: Sample,
     /// The current attempt.
     id: TransactionId,
@@ -59,6 +62,10 @@ impl Generator {
         let mut execution = Execution {
             generator: &self,
             target: arrival.target,
+            connection: &**self
+                .context
+                .connections
+                .select_connection(arrival.target.client_region, xxh3_64(&arrival.id.0.to_le_bytes())),
             sample: self.describe_sample(&arrival),
             id: arrival.id,
             ready_time: self.start + arrival.offset,
@@ -110,10 +117,9 @@ impl<'a> Execution<'a> {
 
     async fn send_read(&mut self, transaction: &Transaction<'_>) -> Option<ReadResponse> {
         let context = &self.generator.context;
-        let connection = context.connections.get_connection(self.target.client_region);
         let name = context.plan.get_database_name(self.target.database);
         let send_time = Instant::now();
-        let result = connection.read_keys(name, transaction.build_read()).await;
+        let result = self.connection.read_keys(name, transaction.build_read()).await;
         let response = result.inspect_err(|error| self.record_error(error)).ok()?;
         let now = Instant::now();
         let record = Record::from_read(self.id, &response, context.clock.get_interval(send_time, now));
@@ -184,10 +190,7 @@ impl<'a> Execution<'a> {
     ) -> PendingOutcome<'a> {
         let context = &self.generator.context;
         let name = context.plan.get_database_name(self.target.database);
-        context
-            .connections
-            .get_connection(self.target.client_region)
-            .commit_bundle(name, request_id, bundle, read)
+        self.connection.commit_bundle(name, request_id, bundle, read)
     }
 
     /// Sends `bundle` now and again after a random delay, and returns the first outcome.

@@ -116,8 +116,7 @@ impl GeneratorHandle {
         let thread = std::thread::Builder::new().name(format!("generator-{}", share.generator));
         // A failed send on any of the channels means that the run has already ended with an error.
         let generate = async move {
-            let regions =
-                (0..share.region_fractions.len()).filter(|&region| share.region_fractions[region] > 0.0);
+            let regions = share.client_counts.iter().copied().enumerate();
             let topology = &context.plan.topology;
             match RegionConnections::connect_regions(&*connector, topology, regions, limits.timeouts).await {
                 Ok(connections) => context.connections = Arc::new(connections),

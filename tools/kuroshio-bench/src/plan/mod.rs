@@ -6,10 +6,11 @@
 
 mod popularity;
 mod transaction;
+mod values;
 
 use std::ops::{Range, RangeInclusive};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -20,6 +21,7 @@ pub use transaction::{Transaction, TransactionId, ValueId};
 use crate::keys::MAX_ENCODED_KEY_BYTES;
 use crate::workload::{Program, Tenant, Workload};
 use popularity::Popularity;
+use values::ValueGenerator;
 
 const PRELOAD_BUNDLE_BYTES: u32 = 256 * 1024;
 
@@ -70,6 +72,7 @@ pub struct TenantPlan {
     /// The scores of preloaded members, if a transaction submits scores.
     preload_scores: Option<RangeInclusive<i64>>,
     seed: i64,
+    values: ValueGenerator,
     programs: Vec<Program>,
     program_weights: WeightedIndex<f64>,
     /// One element per phase.
@@ -115,7 +118,8 @@ impl Plan {
         let mut tenants = Vec::new();
         let mut database_names = Vec::new();
         for (tenant_index, tenant) in workload.tenants.iter().enumerate() {
-            tenants.push(TenantPlan::new(&workload, tenant_index, database_names.len() as DatabaseIndex)?);
+            let tenant_plan = TenantPlan::new(&workload, tenant_index, database_names.len() as DatabaseIndex);
+            tenants.push(tenant_plan.with_context(|| format!("tenant[{tenant_index}] ({:?})", tenant.name))?);
             let indexes = 0..tenant.database_count;
             database_names.extend(indexes.map(|index| format!("bench-{run_id}-{tenant_index}-{index}")));
         }
@@ -209,6 +213,7 @@ impl TenantPlan {
             causes_removals: programs.iter().any(Program::causes_removals),
             preload_scores: programs.iter().find_map(Program::find_score_operands),
             seed: workload.seed,
+            values: ValueGenerator::new(workload.seed, settings)?,
             programs,
             program_weights: WeightedIndex::new(settings.transactions.iter().map(|item| item.weight))?,
             key_popularity,

@@ -1,14 +1,14 @@
 //! The derivation of a transaction's keys, operands, values and requests from its id.
 
-use std::fmt::{self, Write};
+use std::fmt;
 use std::ops::Range;
 
 use kuroshio_proto::{
     Bounds, Bundle, Check, CounterOperation, Expiry, KeyRange, Member, Mutation, PatchAction, PatchOperation,
     RangeRead, RankRead, ReadRequest, ReadResponse, Value,
 };
+use rand::Rng;
 use rand::rngs::SmallRng;
-use rand::{Rng, RngCore};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -136,27 +136,13 @@ impl TenantPlan {
         Transaction { program, tenant: self, keys, operands: operands.collect() }
     }
 
-    /// Returns the content of a value: a counter, or incompressible bytes or a document of log-uniform length.
+    /// Returns the content of `value`.
     pub fn derive_value(&self, value: ValueId) -> Value {
-        let (index, patch_count) = match value {
-            ValueId::Counter(counter) => return Value::Int(counter),
-            ValueId::Random(index) => (index, 0),
-            ValueId::Patched(index, patch_count) => (index, patch_count),
-        };
-        let mut random = derive_random(self.seed, RandomStream::Values, index);
-        let [min_bytes, max_bytes] = self.settings.value_bytes;
-        let mut size_bytes = min_bytes;
-        if min_bytes < max_bytes {
-            let lower_bound = f64::from(min_bytes).max(0.5);
-            let ratio = f64::from(max_bytes + 1) / lower_bound;
-            size_bytes = ((lower_bound * ratio.powf(random.random())) as u32).min(max_bytes);
+        match value {
+            ValueId::Counter(counter) => Value::Int(counter),
+            ValueId::Random(value_seed) => self.values.build_value(value_seed, 0),
+            ValueId::Patched(value_seed, patch_count) => self.values.build_value(value_seed, patch_count),
         }
-        if self.settings.json_values {
-            return build_document(&mut random, size_bytes as usize, patch_count);
-        }
-        let mut bytes = vec![0; size_bytes as usize];
-        random.fill_bytes(&mut bytes);
-        Value::Bytes(bytes.into())
     }
 
     /// Returns the members and scores that preload bundle `bundle_index` sets after its keys.
@@ -211,17 +197,6 @@ impl TenantPlan {
             ]
         })
     }
-}
-
-/// Returns an object of about `size_bytes`, with the field `count` and random text fields.
-fn build_document(random: &mut SmallRng, size_bytes: usize, patch_count: u32) -> Value {
-    const FIELD_BYTES: usize = 27;
-    let mut text = format!(r#"{{"count":{patch_count}"#);
-    for index in 1..size_bytes / FIELD_BYTES {
-        write!(text, r#","f{index:04}":"{:016x}""#, random.next_u64())
-            .expect("writing to a String cannot fail");
-    }
-    Value::Json((text + "}").into())
 }
 
 impl Transaction<'_> {

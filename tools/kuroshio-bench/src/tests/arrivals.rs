@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::{EVERY_OPERATION, create_topology};
-use crate::assignment::{Assignment, WorkerSpec};
+use crate::assignment::{Assignment, GeneratorShare, WorkerSpec};
 use crate::load::schedule::{Arrival, Arrivals};
 use crate::plan::{Plan, ValueId};
 use crate::workload::{Slot, Workload};
@@ -16,12 +16,16 @@ fn create_plan() -> Plan {
     Plan::new(workload, create_topology(), "test").unwrap()
 }
 
-/// Returns the arrivals in `time_s` of two workers with overlapping regions and several threads.
-fn list_arrivals(plan: &Plan, time_s: Range<f64>) -> Vec<Arrival> {
+/// Returns the generators of two workers with overlapping regions and several threads.
+fn list_shares(plan: &Plan) -> Vec<GeneratorShare> {
     let create_spec = |regions, count| WorkerSpec { regions, generator_count: Some(count), core_count: 1 };
     let workers = [create_spec(vec![0, 1, 2], 2), create_spec(vec![1], 3)];
-    let shares = (0..2).flat_map(|worker| Assignment::new(plan, &workers, worker).unwrap().generators);
-    let arrivals = shares.flat_map(|share| Arrivals::new(plan, &share).collect::<Vec<_>>());
+    (0..2).flat_map(|worker| Assignment::new(plan, &workers, worker).unwrap().generators).collect()
+}
+
+fn list_arrivals(plan: &Plan, time_s: Range<f64>) -> Vec<Arrival> {
+    let arrivals =
+        list_shares(plan).into_iter().flat_map(|share| Arrivals::new(plan, &share).collect::<Vec<_>>());
     arrivals.filter(|arrival| time_s.contains(&arrival.offset.as_secs_f64())).collect()
 }
 
@@ -78,4 +82,20 @@ fn value_sizes_are_log_uniform() {
     let sizes = (0..100_000).map(|seed| plan.tenants[0].derive_value(ValueId::Random(seed)).get_size_bytes());
     assert_eq!((sizes.clone().min(), sizes.clone().max()), (Some(1), Some(300)));
     assert_near(sizes.filter(|&size_bytes| size_bytes < 17).count(), 100e3 * 17f64.ln() / 301f64.ln());
+}
+
+#[test]
+fn the_generators_of_each_region_have_its_client_count() {
+    let mut workload = Workload::parse_toml(EVERY_OPERATION).unwrap();
+    workload.client.count = 100;
+    let plan = Plan::new(workload, create_topology(), "test").unwrap();
+    let shares = list_shares(&plan);
+    for region in 0..3 {
+        assert_eq!(shares.iter().map(|share| share.client_counts[region]).sum::<usize>(), 100);
+        for share in &shares {
+            assert!(
+                (share.client_counts[region] as f64 - 100.0 * share.region_fractions[region]).abs() < 1.0
+            );
+        }
+    }
 }

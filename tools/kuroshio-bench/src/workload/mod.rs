@@ -19,6 +19,8 @@ pub use program::{CheckStep, CounterFunction, MutationStep, Program, ReadStep, S
 use crate::plan::TransactionId;
 
 const MAX_DATABASE_COUNT: u32 = 10_000_000;
+const MAX_CLIENT_COUNT: u32 = 10_000;
+const MAX_COMPRESSION_RATIO: f64 = 100.0;
 const MAX_TIME_S: f64 = 86_400.0;
 const MAX_RATE: f64 = 1e8;
 const MAX_WEIGHT: f64 = 1e15;
@@ -59,6 +61,9 @@ pub struct Tenant {
     pub key_zipf: f64,
     #[serde(deserialize_with = "deserialize_bounds")]
     pub value_bytes: [u32; 2],
+    /// The factor by which Zstandard compresses the values.
+    #[serde(default = "get_default_factor")]
+    pub compression_ratio: f64,
     #[serde(default)]
     pub preload_fraction: f64,
     #[serde(default, deserialize_with = "deserialize_integer")]
@@ -94,7 +99,7 @@ pub struct TransactionType {
 #[serde(deny_unknown_fields)]
 pub struct Phase {
     pub start_s: f64,
-    #[serde(default = "get_default_rate_multiplier")]
+    #[serde(default = "get_default_factor")]
     pub rate_multiplier: f64,
     #[serde(default)]
     pub weights: BTreeMap<String, f64>,
@@ -108,11 +113,14 @@ pub struct Phase {
 pub struct ClientSettings {
     pub timeout_ms: f64,
     pub duplicate_fraction: f64,
+    /// The independent clients in each region. Each generator thread has at least one in each of its regions.
+    #[serde(deserialize_with = "deserialize_integer")]
+    pub count: u32,
 }
 
 impl Default for ClientSettings {
     fn default() -> Self {
-        Self { timeout_ms: 2000.0, duplicate_fraction: 0.0 }
+        Self { timeout_ms: 2000.0, duplicate_fraction: 0.0, count: 1 }
     }
 }
 
@@ -128,7 +136,7 @@ fn get_default_max_attempts() -> u32 {
     1
 }
 
-fn get_default_rate_multiplier() -> f64 {
+fn get_default_factor() -> f64 {
     1.0
 }
 
@@ -178,6 +186,7 @@ impl Workload {
         validate_range("rate", self.rate, 0.001..=MAX_RATE)?;
         validate_range("client.timeout_ms", self.client.timeout_ms, 1.0..=MAX_TIME_S * 1000.0)?;
         validate_range("client.duplicate_fraction", self.client.duplicate_fraction, 0.0..=1.0)?;
+        validate_range("client.count", self.client.count, 1..=MAX_CLIENT_COUNT)?;
         validate_range("watch.subscriber_count", self.watch.subscriber_count, 0..=1_000_000)?;
 
         let mut tenant_names = BTreeSet::new();
@@ -229,6 +238,7 @@ impl Tenant {
         let [min_bytes, max_bytes] = self.value_bytes;
         validate_range("value_bytes[0]", min_bytes, 0..=MAX_VALUE_BYTES as u32)?;
         validate_range("value_bytes[1]", max_bytes, min_bytes..=MAX_VALUE_BYTES as u32)?;
+        validate_range("compression_ratio", self.compression_ratio, 1.0..=MAX_COMPRESSION_RATIO)?;
         validate_range("preload_fraction", self.preload_fraction, 0.0..=1.0)?;
         for (index, transaction) in self.transactions.iter().enumerate() {
             self.validate_transaction(transaction)
