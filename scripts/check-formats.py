@@ -13,7 +13,14 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 HASH_PATH = ROOT / "scripts/serialized-types.txt"
 # Their types are the JSON and TOML of clients and operators, or backups, which have a version of their own.
-EXCLUDED_CRATES = {"kuroshio", "kuroshio-backup", "kuroshio-client", "kuroshio-gateway", "kuroshio-node"}
+EXCLUDED_CRATES = {
+    "kuroshio",
+    "kuroshio-backup",
+    "kuroshio-client",
+    "kuroshio-gateway",
+    "kuroshio-node",
+    "kuroshio-service",
+}
 # rustfmt ends a type at the indentation of its attributes.
 TYPE_PATTERN = re.compile(
     r"^( *)#\[derive\([^)]*(?:Serialize|Deserialize)[^)]*\)\](.*?\b(?:struct|enum) (\w+)(?:[^\n{]*;|.*?^\1[})]))",

@@ -1,21 +1,13 @@
 //! The client-facing side of a node: HTTP/JSON, gRPC and Deno KV Connect on one port.
 //!
 //! `connection` terminates TLS, HTTP/1.1 and HTTP/2. Each protocol module translates its requests into calls
-//! of [`service`], which authenticates, admits, validates and routes them. The gateway stores nothing durable,
+//! of [`kuroshio_service`], which authenticates, admits, validates and routes them. The gateway stores nothing durable,
 //! so a client may send any request, and any retry, to any node.
-//!
-//! Each layer imports only later ones: the protocols, `connection`, `service`, and the other modules.
 
 mod connection;
-mod connection_slots;
 mod grpc;
 mod http;
 mod kv_connect;
-mod limits;
-mod readiness;
-mod retry_hash;
-pub mod service;
-mod v8;
 
 use std::sync::Arc;
 
@@ -24,6 +16,8 @@ use kuroshio_catalog::Catalog;
 use kuroshio_feed::FeedHub;
 use kuroshio_proto::Unknown;
 use kuroshio_routing::ClusterClient;
+use kuroshio_service::Service;
+pub use kuroshio_service::{GatewayLimits, GatewayMemory, NodeInspector};
 use tokio::net::TcpListener;
 
 use crate::connection::{Protocol, RequestHandler};
@@ -32,9 +26,6 @@ pub use crate::http::{
     QueryParameters, reply_with_confirmation,
 };
 pub use crate::kv_connect::KvWritePolicy;
-pub use crate::limits::{GatewayLimits, GatewayMemory};
-pub use crate::readiness::NodeInspector;
-use crate::service::Service;
 
 /// What a gateway needs from its node.
 pub struct GatewayContext {

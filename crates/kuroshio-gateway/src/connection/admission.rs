@@ -13,13 +13,11 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use kuroshio_admission::{ByteBudget, MemoryPriority, Reservation};
 use kuroshio_proto::Unknown;
+use kuroshio_service::{GatewayMemory, SendWindow, Service, describe_discarded_result};
 use tokio::time::{Instant, timeout_at};
 use tower::Service as _;
 
-use super::SendWindow;
 use super::refusal_pacer::{RefusalPacer, is_refusal};
-use crate::limits::GatewayMemory;
-use crate::service::{Service, describe_discarded_result};
 
 /// The task of a request, the future of its handler and a reply of up to `MAX_UNRESERVED_REPLY_BYTES`.
 const REQUEST_BYTES: usize = 4096;

@@ -8,10 +8,10 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use kuroshio_service::SendWindow;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, BufReader, ReadBuf};
 
-use super::SendWindow;
 use super::client_settings::PREFACE_TEXT_BYTES;
 use super::frame_scanner::FrameScanner;
 use super::incomplete_head::IncompleteHead;

@@ -8,6 +8,7 @@ use std::task::{Context, Poll};
 use axum::http::{HeaderMap, HeaderValue, Method, Request, Uri};
 use bytes::Bytes;
 use futures::FutureExt;
+use kuroshio_service::SendWindow;
 use parking_lot::Mutex;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -15,13 +16,13 @@ use proptest::sample::{Index, select};
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf, join, sink};
 use tokio_util::sync::CancellationToken;
 
+use super::ClientSettings;
 use super::client_settings::PREFACE_TEXT_BYTES;
 use super::frame_limiter::{FrameCounters, FrameLimiter};
 use super::frame_scanner::{FRAME_HEADER_BYTES, FrameScanner};
 use super::head_rewriter::HeadRewriter;
 use super::http2::MAX_FRAME_BYTES;
 use super::pseudo_table::{MAX_GROWTH_BYTES, PseudoTable};
-use super::{ClientSettings, SendWindow};
 
 type RequestHead = (Method, Uri, HeaderMap);
 

@@ -12,11 +12,11 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use h2::{Ping, PingPong};
+use kuroshio_service::SendWindow;
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, oneshot};
 
-use super::SendWindow;
 use super::frame_scanner::FrameScanner;
 
 /// The streams of one connection that wait for a receipt.

@@ -19,6 +19,7 @@ use h2::server::{Connection, SendResponse};
 use h2::{Reason, RecvStream, SendStream};
 use http_body::{Body as _, Frame};
 use http_body_util::BodyExt;
+use kuroshio_service::SendWindow;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::time::timeout;
@@ -33,7 +34,6 @@ use super::stall_monitor::monitor_stream;
 use super::stream_table::{StreamTable, TableEntry};
 use super::{
     ClientAddress, ClientSettings, ConnectionSlot, HANDSHAKE_TIMEOUT, RequestHandler, STALL_TIMEOUT,
-    SendWindow,
 };
 
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
@@ -90,7 +90,7 @@ pub async fn serve_http2(
     let mut connection = timeout(HANDSHAKE_TIMEOUT, handshake).await?.map_err(io::Error::other)?;
     let ping_pong = connection.ping_pong().expect("ping_pong is taken once");
     let mut confirmations = pin!(tracker.confirm_receipts(ping_pong).fuse());
-    let mut exhaustion = pin!(window.retire_when_exhausted(&tracker).fuse());
+    let mut exhaustion = pin!(window.retire_when_exhausted(|| tracker.confirm_output()).fuse());
     let mut retirement = pin!(window.get_retirement_token().cancelled_owned().fuse());
     loop {
         tokio::select! {

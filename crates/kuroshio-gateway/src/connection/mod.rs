@@ -20,7 +20,6 @@ mod padding;
 mod pseudo_table;
 mod refusal_pacer;
 mod request_body;
-mod send_window;
 mod stall_monitor;
 mod stream_table;
 
@@ -31,6 +30,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use axum::http::HeaderName;
+use kuroshio_service::{ConnectionSlot, GatewayLimits, SlotTable};
 use kuroshio_socket::AcknowledgingStream;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
@@ -49,10 +49,6 @@ pub use self::client_settings::ClientSettings;
 pub use self::half_close::HalfCloseState;
 pub use self::header_receipt::HeaderReceipt;
 pub use self::padding::StreamFormat;
-pub use self::send_window::SendWindow;
-pub use self::stall_monitor::StallPolicy;
-use crate::connection_slots::{ConnectionSlot, SlotTable};
-use crate::limits::GatewayLimits;
 
 /// The header of every response that streams events. Without it, nginx holds them until its buffer is full.
 pub const UNBUFFERED_HEADER: (HeaderName, &str) = (HeaderName::from_static("x-accel-buffering"), "no");

@@ -16,21 +16,13 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use http_body::Frame;
-use kuroshio_admission::Reservation;
 use kuroshio_proto::limits::RESERVED_FEED_PAGE_BYTES;
+use kuroshio_service::StallPolicy;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
 /// The unit in which the progress of a client is measured. The last part of a chunk can have twice this size.
 const PART_BYTES: usize = 32 << 10;
-
-/// The extension of a response whose chunks hold memory of the stream pages.
-#[derive(Clone)]
-pub struct StallPolicy {
-    /// An empty reservation in the share of the stream's token.
-    pub share: Arc<Reservation>,
-    pub timeout: Duration,
-}
 
 #[derive(Default)]
 struct Progress {

@@ -17,12 +17,12 @@ use kuroshio_proto::transfer::{DeletionChecksums, MAX_TOKEN_PAGE_LENGTH, Partiti
 use kuroshio_proto::{
     BackupPass, DatabaseHead, DatabaseSettings, InvalidRequest, ProtocolVersion, RequestError,
 };
+use kuroshio_service::{Service, Session, convert_result};
 use prost::Message;
 use tonic::Status;
 
 use super::admin::{build_instance_id, convert_record};
 use super::reply_body::encode_message;
-use crate::service::{Service, Session, convert_result};
 
 /// The memory of one listed database until its page is built.
 const LISTED_DATABASE_BYTES: usize = 32;

@@ -8,6 +8,11 @@ use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use kuroshio_grpc::{HEARTBEAT_INTERVAL, RequestBatch, convert_to_status, decode_stream_request, v1};
 use kuroshio_proto::{Response, Unknown};
+use kuroshio_service::exchange::{Call, CallBatch, EncodedCall, Exchange, Reply, ReplyBatch};
+use kuroshio_service::{
+    MAX_INLINE_RESULT_BYTES, MIN_REPLY_BYTES, MessageParts, Service, Session, StreamLimiter, convert_result,
+    describe_discarded_result,
+};
 use parking_lot::Mutex;
 use prost::Message;
 use tokio_util::sync::CancellationToken;
@@ -17,11 +22,6 @@ use super::page_message::{PageMessage, encode_with_pages};
 use super::reply_body::{encode_message, encode_message_parts, take_large_read};
 use super::request_batches::{RequestBody, RequestMessage};
 use super::set_paging;
-use crate::service::exchange::{Call, CallBatch, EncodedCall, Exchange, Reply, ReplyBatch};
-use crate::service::{
-    MAX_INLINE_RESULT_BYTES, MIN_REPLY_BYTES, MessageParts, Service, Session, StreamLimiter, convert_result,
-    describe_discarded_result,
-};
 
 /// A smaller call or batch counts as this size toward the limit on decoding. It also covers a call's element in a list.
 const MIN_CALL_BYTES: usize = 64;

@@ -20,6 +20,10 @@ use futures::stream::{self, StreamExt};
 use kuroshio_catalog::{Access, Binding};
 use kuroshio_grpc::{DatabaseOperation, Kuroshio, KuroshioServer, RequestBatch, convert_to_status, v1};
 use kuroshio_proto::{InvalidRequest, Operation, OutcomeReply, Paging, RequestError};
+use kuroshio_service::{
+    MAX_BODY_BYTES, MAX_INLINE_RESULT_BYTES, Reservation, SendWindow, Service, Session, convert_result,
+    get_required_access, measure_commit_excess,
+};
 use tokio_util::sync::CancellationToken;
 use tonic::server::NamedService;
 use tonic::{Request, Response, Status, Streaming};
@@ -31,11 +35,7 @@ use self::reply_body::{
     reply_with_message, reply_with_parts, reply_with_stream, take_large_read,
 };
 use self::request_batches::RequestBody;
-use crate::connection::{SendWindow, is_feed_route};
-use crate::service::{
-    MAX_BODY_BYTES, MAX_INLINE_RESULT_BYTES, Reservation, Service, Session, convert_result,
-    get_required_access, measure_commit_excess,
-};
+use crate::connection::is_feed_route;
 
 /// The only call with a stream of requests, which it admits in batches.
 const EXCHANGE_PATH: &str = "/kuroshio.v1.Kuroshio/Exchange";

@@ -7,11 +7,11 @@ use bytes::Bytes;
 use kuroshio_feed::{Encoding, SharedEvent};
 use kuroshio_grpc::v1;
 use kuroshio_proto::{ChangesResponse, FeedPosition};
+use kuroshio_service::{FeedPage, Reservation, convert_result};
 use prost::Message;
 use prost::encoding::{WireType, encode_key, encode_varint};
 
 use super::reply_body::{MESSAGE_PREFIX_BYTES, encode_prefix, frame_message};
-use crate::service::{FeedPage, Reservation, convert_result};
 
 /// The events of one message, unless it has only one. With its position, it fits gRPC's default receive limit of 4 MiB.
 const MAX_EVENT_BYTES: usize = (4 << 20) - 1024;

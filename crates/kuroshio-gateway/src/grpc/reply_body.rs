@@ -18,12 +18,12 @@ use http_body_util::{BodyExt, BodyStream, StreamBody};
 use kuroshio_admission::Reservation;
 use kuroshio_grpc::v1;
 use kuroshio_proto::{ReadResponse, Unknown};
+use kuroshio_service::{MessageParts, describe_discarded_result, take_large_entries};
 use parking_lot::Mutex;
 use prost::Message;
 use tonic::{Response, Status};
 
 use crate::connection::{MAX_UNRESERVED_REPLY_BYTES, StreamFormat};
-use crate::service::{MessageParts, describe_discarded_result, take_large_entries};
 
 /// The compression flag and the length.
 pub const MESSAGE_PREFIX_BYTES: usize = 5;

@@ -13,12 +13,12 @@ use futures::{Stream, TryStreamExt, stream};
 use kuroshio_admission::Reservation;
 use kuroshio_grpc::{MAX_REQUEST_MESSAGE_BYTES, RequestBatch, convert_to_status};
 use kuroshio_proto::{InvalidRequest, RequestError, Unknown, UnknownReason};
+use kuroshio_service::{MAX_INLINE_RESULT_BYTES, read_chunk};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tonic::Status;
 
 use super::reply_body::MESSAGE_PREFIX_BYTES;
-use crate::service::{MAX_INLINE_RESULT_BYTES, read_chunk};
 
 pub struct RequestMessage {
     pub batch: RequestBatch,

@@ -11,6 +11,7 @@ use futures::stream::{self, BoxStream, StreamExt};
 use http_body_util::{BodyExt, StreamBody};
 use kuroshio_grpc::{FILE_DESCRIPTOR_SET, KuroshioServer, convert_to_status};
 use kuroshio_proto::{RequestError, Unknown};
+use kuroshio_service::{Service, Session};
 use tokio::time::timeout;
 use tonic::server::NamedService;
 use tonic::{Request, Response, Status};
@@ -20,7 +21,6 @@ use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 
 use super::reply_body::build_trailers;
 use super::{CallResult, GrpcApi};
-use crate::service::{Service, Session};
 
 /// Each request is a name.
 const MAX_REQUEST_BYTES: usize = 1024;

@@ -24,17 +24,17 @@ use kuroshio_json::{
 use kuroshio_proto::{
     InvalidRequest, Operation, RangeRead, ReadRequest, RequestError, Response, Unknown, UnknownReason, codec,
 };
+use kuroshio_service::exchange::{Call, CallBatch, EncodedCall, Exchange, Reply, ReplyBatch};
+use kuroshio_service::{
+    MIN_REPLY_BYTES, ParsedBody, ReplyQueue, Reservation, Service, check_escape_bytes, convert_result,
+    describe_discarded_result, reserve_escapes, take_large_entries,
+};
 
 use super::data::{IncarnationReply, OutcomeRequest, require_request_id};
-use super::extract::parse_body;
+use super::extract::{Authenticated, parse_body};
 use super::read_text::insert_entries;
 use super::reply::{GATEWAY_HEADER, HttpError, HttpResult, LINES_MEDIA_TYPE, add_node_header};
 use crate::connection::{HalfCloseState, StreamFormat, UNBUFFERED_HEADER};
-use crate::service::exchange::{Call, CallBatch, EncodedCall, Exchange, Reply, ReplyBatch};
-use crate::service::{
-    MIN_REPLY_BYTES, ParsedBody, ReplyQueue, Reservation, Service, Session, check_escape_bytes,
-    convert_result, describe_discarded_result, reserve_escapes, take_large_entries,
-};
 
 const MAX_CALL_COUNT: usize = 1024;
 /// All calls of a batch are parsed before any starts, and a parsed call can have many times the size of its text.
@@ -54,7 +54,7 @@ fn wrap_chunk(text: Bytes) -> Chunks {
 
 pub async fn run_batch(
     State(service): State<Arc<Service>>,
-    mut session: Session,
+    Authenticated(mut session): Authenticated,
     version: Version,
     half_close: Option<Extension<Arc<HalfCloseState>>>,
     body: Body,

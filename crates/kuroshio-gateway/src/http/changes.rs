@@ -27,13 +27,13 @@ use kuroshio_catalog::Access;
 use kuroshio_json::{Element, ErrorReply, FromJson, ToJson, parse_json};
 use kuroshio_proto::limits::DEFAULT_FEED_EVENT_COUNT;
 use kuroshio_proto::{ChangesRequest, FeedFilter, FeedPosition, InvalidRequest, Key, RequestError};
+use kuroshio_service::{FeedPage, PageStream, SendWindow, Service};
 use serde::Deserialize;
 
-use super::extract::{PathParameters, QueryParameters, read_json};
+use super::extract::{Authenticated, PathParameters, QueryParameters, read_json};
 use super::page_text::{PageFormat, PageText, format_page};
 use super::reply::{HttpResult, reply_within_budget};
-use crate::connection::{SendWindow, StreamFormat, UNBUFFERED_HEADER};
-use crate::service::{FeedPage, PageStream, Service, Session};
+use crate::connection::{StreamFormat, UNBUFFERED_HEADER};
 
 const EVENT_STREAM_TYPE: &str = "text/event-stream";
 
@@ -54,7 +54,7 @@ pub struct ChangesParameters {
 
 pub async fn get_changes(
     State(service): State<Arc<Service>>,
-    session: Session,
+    Authenticated(session): Authenticated,
     window: Option<Extension<Arc<SendWindow>>>,
     PathParameters(name): PathParameters<String>,
     QueryParameters(mut parameters): QueryParameters<ChangesParameters>,

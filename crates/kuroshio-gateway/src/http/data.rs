@@ -14,16 +14,16 @@ use kuroshio_json::{
 use kuroshio_proto::{
     Bundle, FencedRoute, InvalidRequest, KeyRange, Operation, OutcomeReply, ReadRequest, RequestId,
 };
+use kuroshio_service::{
+    ParsedBody, Service, Session, check_escape_bytes, convert_result, get_body_bytes, measure_commit_excess,
+    reserve_escapes, take_large_entries,
+};
 
-use super::extract::{CallParameters, PathParameters, read_json};
+use super::extract::{Authenticated, CallParameters, PathParameters, read_json};
 use super::read_text::insert_entries;
 use super::reply::{
     CREDIT_COUNT_HEADER, GATEWAY_HEADER, HttpError, HttpResult, PREFERRED_GATEWAY_HEADER, add_node_header,
     reply_with_body, reply_with_json, reply_with_text, reply_within_budget,
-};
-use crate::service::{
-    ParsedBody, Service, Session, check_escape_bytes, convert_result, get_body_bytes, measure_commit_excess,
-    reserve_escapes, take_large_entries,
 };
 
 /// Names this gateway and the preferred one for `route` in the headers of `response`.
@@ -70,7 +70,7 @@ impl From<EraseRequest> for CommitRequest {
 
 pub async fn commit_bundle<Form: FromJson + Into<CommitRequest> + Send + 'static>(
     State(service): State<Arc<Service>>,
-    session: Session,
+    Authenticated(session): Authenticated,
     PathParameters(name): PathParameters<String>,
     CallParameters { incarnation }: CallParameters,
     body: Body,
@@ -131,7 +131,7 @@ impl FromJson for OutcomeRequest {
 
 pub async fn cancel_request(
     State(service): State<Arc<Service>>,
-    session: Session,
+    Authenticated(session): Authenticated,
     PathParameters(name): PathParameters<String>,
     CallParameters { incarnation }: CallParameters,
     body: Body,
@@ -150,7 +150,7 @@ pub async fn cancel_request(
 
 pub async fn look_up_request(
     State(service): State<Arc<Service>>,
-    session: Session,
+    Authenticated(session): Authenticated,
     PathParameters((name, request_id)): PathParameters<(String, String)>,
     CallParameters { incarnation }: CallParameters,
 ) -> HttpResult {
@@ -171,7 +171,7 @@ impl ToJson for IncarnationReply {
 
 pub async fn get_incarnation(
     State(service): State<Arc<Service>>,
-    session: Session,
+    Authenticated(session): Authenticated,
     PathParameters(name): PathParameters<String>,
 ) -> HttpResult {
     let database = service.resolve_current_database(&session, &name).await?;
@@ -180,7 +180,7 @@ pub async fn get_incarnation(
 
 pub async fn read_entries(
     State(service): State<Arc<Service>>,
-    session: Session,
+    Authenticated(session): Authenticated,
     PathParameters(name): PathParameters<String>,
     CallParameters { incarnation }: CallParameters,
     body: Body,

@@ -10,11 +10,11 @@ use kuroshio_catalog::{DatabaseDefinition, Incarnation, SettingsUpdate, Survive}
 use kuroshio_json::{Element, FromJson, Object, ObjectWriter, write_array, write_object};
 use kuroshio_proto::limits::MAX_BULK_DATABASE_COUNT;
 use kuroshio_proto::{DatabaseSettings, InvalidRequest};
+use kuroshio_service::{ParsedBody, Service};
 use serde::Deserialize;
 
-use super::extract::{PathParameters, QueryParameters, read_json};
+use super::extract::{Authenticated, PathParameters, QueryParameters, read_json};
 use super::reply::{HttpResult, reply_with_confirmation, reply_with_object};
-use crate::service::{ParsedBody, Service, Session};
 
 /// The fields of a definition. The body of a `PUT` has all but the first three, which are in its URL.
 const DEFINITION_FIELDS: &[&str] = &[
@@ -114,7 +114,7 @@ fn add_definition_fields(
 
 pub async fn put_database(
     State(service): State<Arc<Service>>,
-    session: Session,
+    Authenticated(session): Authenticated,
     PathParameters(name): PathParameters<String>,
     QueryParameters(ChangeParameters { revision, incarnation }): QueryParameters<ChangeParameters>,
     body: Body,
@@ -133,7 +133,7 @@ pub async fn put_database(
 
 pub async fn create_databases(
     State(service): State<Arc<Service>>,
-    session: Session,
+    Authenticated(session): Authenticated,
     body: Body,
 ) -> HttpResult {
     let ParsedBody { value: BulkDefinition(definitions), reservation: _reservation, excess_reservation } =
@@ -145,7 +145,7 @@ pub async fn create_databases(
 
 pub async fn describe_database(
     State(service): State<Arc<Service>>,
-    session: Session,
+    Authenticated(session): Authenticated,
     PathParameters(name): PathParameters<String>,
 ) -> HttpResult {
     let database = service.describe_database(&session, &name, false).await?;
@@ -177,7 +177,7 @@ pub async fn describe_database(
 
 pub async fn move_database(
     State(service): State<Arc<Service>>,
-    session: Session,
+    Authenticated(session): Authenticated,
     PathParameters(name): PathParameters<String>,
     QueryParameters(ChangeParameters { revision, incarnation }): QueryParameters<ChangeParameters>,
     body: Body,
@@ -209,7 +209,7 @@ pub struct RevisionParameters {
 
 pub async fn delete_database(
     State(service): State<Arc<Service>>,
-    session: Session,
+    Authenticated(session): Authenticated,
     PathParameters(name): PathParameters<String>,
     QueryParameters(RevisionParameters { revision }): QueryParameters<RevisionParameters>,
 ) -> HttpResult {
@@ -226,7 +226,7 @@ pub struct ListParameters {
 
 pub async fn list_databases(
     State(service): State<Arc<Service>>,
-    session: Session,
+    Authenticated(session): Authenticated,
     QueryParameters(ListParameters { after, limit }): QueryParameters<ListParameters>,
 ) -> HttpResult {
     let (records, next_after) = service.list_databases(&session, after.as_deref(), limit).await?;

@@ -9,20 +9,23 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, Uri, Version};
 use kuroshio_json::{FromJson, parse_metered_json};
 use kuroshio_proto::InvalidRequest;
+use kuroshio_service::{BodyParser, MAX_BODY_BYTES, ParsedBody, Service, Session};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::reply::HttpError;
-use crate::service::{BodyParser, MAX_BODY_BYTES, ParsedBody, Service, Session};
 
-impl FromRequestParts<Arc<Service>> for Session {
+/// The session of a request's bearer token.
+pub struct Authenticated(pub Session);
+
+impl FromRequestParts<Arc<Service>> for Authenticated {
     type Rejection = HttpError;
 
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, HttpError> {
         let mut session = service.open_session(&parts.headers, &parts.extensions).await?;
         session.can_pause_upload = parts.version < Version::HTTP_2;
         require_uncompressed_body(&parts.headers)?;
-        Ok(session)
+        Ok(Self(session))
     }
 }
 

@@ -24,15 +24,14 @@ use axum::routing::{delete, get, post, put};
 use kuroshio_grpc::PENALTY_HEADER;
 use kuroshio_json::ErrorReply;
 use kuroshio_proto::{Unknown, UnknownReason};
+use kuroshio_service::{NodeInspector, Service};
 
 pub use self::extract::QueryParameters;
-use self::extract::require_empty_query;
+use self::extract::{Authenticated, require_empty_query};
 pub use self::monitoring::NODE_NONCE_HEADER;
 use self::monitoring::{is_monitoring_request, reply_with_metrics, run_monitoring_request};
 pub use self::reply::{HttpError, LINES_MEDIA_TYPE, reply_with_confirmation};
 use self::reply::{HttpResult, reply_with_object};
-use crate::readiness::NodeInspector;
-use crate::service::{Service, Session};
 
 /// The route of an override. It needs a token lease, unless the request has [`NODE_PROOF_HEADER`].
 pub const FORCE_RECOVERY_PATH: &str = "/v1/node/force-recovery";
@@ -98,10 +97,11 @@ pub fn require_cluster_admin(router: Router, service: Arc<Service>) -> Router {
 
 async fn run_admin_request(
     State(service): State<Arc<Service>>,
-    session: Result<Session, HttpError>,
+    session: Result<Authenticated, HttpError>,
     request: Request,
     next: Next,
 ) -> HttpResult {
+    let session = session.map(|Authenticated(session)| session);
     if is_monitoring_request(&request) {
         return run_monitoring_request(&service, session, request, next).await;
     }

@@ -12,13 +12,12 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use kuroshio_catalog::Access;
 use kuroshio_proto::{ProtocolVersion, Unknown, UnknownReason};
+use kuroshio_service::{NodeInspector, Service, Session};
 use tokio::time::timeout;
 
 use super::extract::require_empty_query;
 use super::reply::{HttpError, HttpResult};
 use super::{DATABASE_RANKING_PATH, METRICS_PATH, NODE_PROOF_HEADER};
-use crate::readiness::NodeInspector;
-use crate::service::{Service, Session};
 
 /// In the refusal of a status, the nonce for [`NODE_PROOF_HEADER`].
 pub const NODE_NONCE_HEADER: &str = "kuroshio-node-nonce";

@@ -6,8 +6,7 @@ use bytes::Bytes;
 use futures::{Stream, stream};
 use kuroshio_feed::{Encoding, SharedEvent};
 use kuroshio_json::{ToJson, write_event_part};
-
-use crate::service::{FeedPage, Reservation, convert_result};
+use kuroshio_service::{FeedPage, Reservation, convert_result};
 
 /// A part ends with the change that reaches this size.
 const PART_BYTES: usize = 32 << 10;

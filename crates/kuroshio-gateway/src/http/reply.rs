@@ -7,9 +7,9 @@ use axum::http::{HeaderName, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use kuroshio_json::{ErrorReply, ObjectWriter, ToJson, format_json, write_object};
 use kuroshio_proto::{NodeId, RequestError, Unknown};
+use kuroshio_service::Reservation;
 
 use crate::connection::ReservedReply;
-use crate::service::Reservation;
 
 /// The id of the node that answers.
 pub const GATEWAY_HEADER: HeaderName = HeaderName::from_static("kuroshio-gateway");

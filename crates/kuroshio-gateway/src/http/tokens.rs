@@ -9,10 +9,10 @@ use axum::response::IntoResponse;
 use kuroshio_catalog::{Access, IssuedToken, MAX_TOKEN_SCOPE_COUNT, TokenDefinition, TokenRecord};
 use kuroshio_json::{Element, ErrorReply, FromJson, ObjectWriter, parse_json, write_array, write_object};
 use kuroshio_proto::InvalidRequest;
+use kuroshio_service::{ParsedBody, Service};
 
-use super::extract::{PathParameters, read_json};
+use super::extract::{Authenticated, PathParameters, read_json};
 use super::reply::{HttpError, HttpResult, reply_with_confirmation, reply_with_object};
-use crate::service::{ParsedBody, Service, Session};
 
 struct TokenRequest {
     id: Option<String>,
@@ -74,7 +74,11 @@ fn describe_missing_token(id: &str) -> HttpError {
     HttpError(ErrorReply::Misdirected { status_code: 404, reason: "token_not_found", message })
 }
 
-pub async fn create_token(State(service): State<Arc<Service>>, session: Session, body: Body) -> HttpResult {
+pub async fn create_token(
+    State(service): State<Arc<Service>>,
+    Authenticated(session): Authenticated,
+    body: Body,
+) -> HttpResult {
     session.authorize_cluster_admin()?;
     let ParsedBody {
         value: TokenRequest { id, definition },
@@ -87,7 +91,10 @@ pub async fn create_token(State(service): State<Arc<Service>>, session: Session,
         .into_response())
 }
 
-pub async fn list_tokens(State(service): State<Arc<Service>>, session: Session) -> HttpResult {
+pub async fn list_tokens(
+    State(service): State<Arc<Service>>,
+    Authenticated(session): Authenticated,
+) -> HttpResult {
     session.authorize_cluster_admin()?;
     let records = service.authorize_result(&session, service.catalog.list_tokens().await).await?;
     Ok(reply_with_object(|object| {
@@ -99,7 +106,7 @@ pub async fn list_tokens(State(service): State<Arc<Service>>, session: Session) 
 
 pub async fn describe_token(
     State(service): State<Arc<Service>>,
-    session: Session,
+    Authenticated(session): Authenticated,
     PathParameters(id): PathParameters<String>,
 ) -> HttpResult {
     session.authorize_cluster_admin()?;
@@ -110,7 +117,7 @@ pub async fn describe_token(
 
 pub async fn rotate_token(
     State(service): State<Arc<Service>>,
-    session: Session,
+    Authenticated(session): Authenticated,
     PathParameters(id): PathParameters<String>,
     body: Body,
 ) -> HttpResult {
@@ -129,7 +136,7 @@ pub async fn rotate_token(
 
 pub async fn revoke_token(
     State(service): State<Arc<Service>>,
-    session: Session,
+    Authenticated(session): Authenticated,
     PathParameters(id): PathParameters<String>,
 ) -> HttpResult {
     session.authorize_cluster_admin()?;
@@ -141,6 +148,9 @@ pub async fn revoke_token(
     Ok(reply_with_confirmation(unconfirmed_nodes, |object| object.add_field("revoked", &is_revoked)))
 }
 
-pub async fn confirm_tokens(State(service): State<Arc<Service>>, session: Session) -> HttpResult {
+pub async fn confirm_tokens(
+    State(service): State<Arc<Service>>,
+    Authenticated(session): Authenticated,
+) -> HttpResult {
     Ok(reply_with_confirmation(service.confirm_tokens(&session).await?, |_| ()))
 }

@@ -7,9 +7,9 @@ use kuroshio_proto::limits::MAX_KV_CONNECT_VALUE_BYTES;
 use kuroshio_proto::{
     Bundle, Check, CounterOperation, Expiry, InvalidRequest, Key, Mutation, RequestId, Value, Versionstamp,
 };
+use kuroshio_service::retry_hash::{REQUEST_ID_KEY_PART, find_request_id};
 
 use super::v8_sum::{V8Sum, V8Sums};
-use crate::retry_hash::{REQUEST_ID_KEY_PART, find_request_id};
 
 /// A [`datapath::AtomicWrite`] that skips the fields of its enqueues, which can occupy 24 times their size once decoded.
 #[derive(prost::Message)]

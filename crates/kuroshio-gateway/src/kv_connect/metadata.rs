@@ -16,9 +16,9 @@ use axum::http::{Extensions, HeaderMap, Uri};
 use chrono::DateTime;
 use denokv_proto::{DatabaseMetadata, EndpointInfo, MetadataExchangeRequest};
 use kuroshio_proto::{InvalidRequest, ProtocolVersion};
+use kuroshio_service::Service;
 
 use super::{EndpointPath, KvError};
-use crate::service::Service;
 
 /// The protocol versions, in order of preference.
 const SUPPORTED_VERSIONS: [u64; 2] = [3, 2];

@@ -26,13 +26,12 @@ use kuroshio_catalog::{Access, AuthorizedDatabase};
 use kuroshio_json::ErrorReply;
 use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_MUTATION_COUNT};
 use kuroshio_proto::{Consistency, Entry, InvalidRequest, RequestError, Value};
+use kuroshio_service::{DatabaseCharge, Reservation, Service, Session, convert_result, v8};
 use prost::Message;
 use prost::encoding::{DecodeContext, decode_key, skip_field};
 
 pub use self::resend_guard::KvWritePolicy;
 use crate::connection::UNBUFFERED_HEADER;
-use crate::service::{DatabaseCharge, Reservation, Service, Session, convert_result};
-use crate::v8;
 
 /// The elements of the largest valid request.
 const MAX_FIELD_COUNT: usize = MAX_CHECK_COUNT + MAX_MUTATION_COUNT;
@@ -158,7 +157,7 @@ fn encode_value(value: Value) -> (ValueEncoding, Vec<u8>) {
     }
 }
 
-/// Returns the `size_bytes` with which [`convert_result`](crate::service::convert_result) judges the encoding of `entries`.
+/// Returns the `size_bytes` with which [`convert_result`](kuroshio_service::convert_result) judges the encoding of `entries`.
 fn measure_conversion<'a>(entries: impl Iterator<Item = &'a Entry>) -> usize {
     /// A document is parsed, whereas any other value is copied.
     const JSON_COST_FACTOR: usize = 64;

@@ -16,6 +16,7 @@ use kuroshio_catalog::Access;
 use kuroshio_proto::{
     Consistency, Entry, InvalidRequest, Key, KeyRange, Paging, RangeRead, ReadRequest, ReadResponse, Value,
 };
+use kuroshio_service::{MessageParts, Service, convert_result, exceeds_page};
 use prost::Message;
 
 use super::{
@@ -23,7 +24,6 @@ use super::{
     reply_with_protobuf,
 };
 use crate::connection::ReservedReply;
-use crate::service::{MessageParts, Service, convert_result, exceeds_page};
 
 /// The sum of the limits of a read's ranges, which bounds its unpaged result.
 const MAX_ENTRY_COUNT: i64 = 1000;

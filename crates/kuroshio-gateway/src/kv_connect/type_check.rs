@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use kuroshio_catalog::{AuthorizedDatabase, Survive};
 use kuroshio_proto::{Check, Consistency, Entry, InvalidRequest, Key, Mutation, ReadRequest, Value};
+use kuroshio_service::{Service, Session};
 
 use super::bundle::KvWrite;
-use crate::service::{Service, Session};
 
 /// Returns the error that `write` has at a strong read at which its checks pass. It returns `None` if a read fails, and
 /// for a database of another region, where the read would double the latency of the write.

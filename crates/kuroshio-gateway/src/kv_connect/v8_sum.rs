@@ -10,9 +10,9 @@ use std::mem::discriminant;
 use denokv_proto::datapath::ValueEncoding;
 use kuroshio_proto::limits::{MAX_BUNDLE_BYTES, MAX_CHECK_COUNT};
 use kuroshio_proto::{Bundle, Check, CounterOperation, Entry, Expiry, InvalidRequest, Key, Mutation, Value};
+use kuroshio_service::v8::Numeric;
 
 use super::encode_value;
-use crate::v8::Numeric;
 
 /// One sum with a V8 operand. Its bounds have the operand's type.
 pub struct V8Sum {

@@ -26,12 +26,12 @@ use kuroshio_feed::SharedEvent;
 use kuroshio_proto::{
     Entry, FeedFilter, FeedPosition, InvalidRequest, Key, ReadRequest, RequestError, Unknown,
 };
+use kuroshio_service::{FeedPage, PageStream, Reservation, SendWindow, Service, Session, convert_result};
 use prost::Message;
 use tokio::time::Instant;
 
 use super::{AdmittedRequest, EndpointPath, KvError, admit_request, encode_entry, measure_conversion};
-use crate::connection::{SendWindow, StreamFormat};
-use crate::service::{FeedPage, PageStream, Reservation, Service, Session, convert_result};
+use crate::connection::StreamFormat;
 
 const MAX_WATCHED_KEY_COUNT: usize = 10;
 /// The size of the largest value that a watch keeps between frames.

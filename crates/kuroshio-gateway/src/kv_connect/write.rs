@@ -31,6 +31,8 @@ use kuroshio_proto::{
     Bundle, InvalidRequest, Operation, Outcome, ReadRequest, RejectionReason, RequestError, RequestId,
     Shortage, Unknown,
 };
+use kuroshio_service::retry_hash::compute_retry_hash;
+use kuroshio_service::{Service, Session, measure_bundle_excess};
 use prost::Message;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -38,8 +40,6 @@ use super::bundle::{AtomicWrite, KvWrite};
 use super::type_check::find_type_error;
 use super::{AdmittedRequest, EndpointPath, KvError, KvWritePolicy, admit_request, reply_with_protobuf};
 use crate::connection::HeaderReceipt;
-use crate::retry_hash::compute_retry_hash;
-use crate::service::{Service, Session, measure_bundle_excess};
 
 /// The time after which a write starts no further attempt.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);

@@ -6,10 +6,10 @@ use kuroshio_catalog::{
     Catalog, Credential, DatabaseDefinition, Freshness, MemoryControlStorage, run_authenticated_change,
 };
 use kuroshio_gateway::GatewayLimits;
-use kuroshio_gateway::service::{PageStream, Service};
 use kuroshio_grpc::v1::ListHeadsRequest;
 use kuroshio_proto::{NodeId, RegionId, UnknownReason, build_invalid_token_error, codec};
 use kuroshio_routing::ClusterClient;
+use kuroshio_service::{PageStream, Service};
 use reqwest::header::AUTHORIZATION;
 use reqwest::{Method, RequestBuilder, Response};
 use serde_json::json;

@@ -37,7 +37,7 @@ const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct QueryAttempts {
     route: FencedRoute,
     timeout: Duration,
-    pub(super) exceeds_connection_share: bool,
+    pub(crate) exceeds_connection_share: bool,
     /// Whether the result of the next attempt is reserved in advance.
     is_reserved: bool,
     /// The credits that the latest attempt returned.
@@ -62,7 +62,7 @@ pub fn can_be_large(request: &ReadRequest) -> bool {
 }
 
 /// Returns whether `operation` is a read that a follower may answer, whose result needs the token lease on arrival.
-pub(super) fn is_leaderless_read(operation: &Operation) -> bool {
+pub(crate) fn is_leaderless_read(operation: &Operation) -> bool {
     matches!(operation, Operation::Read(request) if !request.get_freshness().requires_read_index())
 }
 
@@ -93,7 +93,7 @@ pub fn build_read_operation(
 }
 
 /// Returns the first attempt of `request`.
-pub(super) fn build_changes_operation(database: &AuthorizedDatabase, request: ChangesRequest) -> Operation {
+pub(crate) fn build_changes_operation(database: &AuthorizedDatabase, request: ChangesRequest) -> Operation {
     Operation::Changes(ChangesRequest {
         min_revision: database.min_revision,
         max_result_bytes: Some(SMALL_RESULT_BYTES),
@@ -125,7 +125,7 @@ impl Service {
     }
 
     /// Reads one page of the change feed from the shard itself. Afterwards `reservation` has the size of the page.
-    pub(super) async fn fetch_changes(
+    pub(crate) async fn fetch_changes(
         &self,
         database: &AuthorizedDatabase,
         request: ChangesRequest,
@@ -234,7 +234,7 @@ impl Service {
     }
 
     /// Resizes `reservation` for a result of `size_bytes`. A large one waits for the memory.
-    pub(super) async fn reserve_result(
+    pub(crate) async fn reserve_result(
         &self,
         reservation: &mut Reservation,
         size_bytes: usize,
@@ -249,7 +249,7 @@ impl Service {
     }
 
     /// Performs `operation`, whose upper bound is in `reservation`.
-    pub(super) async fn fetch_reserved_result(
+    pub(crate) async fn fetch_reserved_result(
         &self,
         attempts: &mut QueryAttempts,
         operation: Operation,
@@ -263,11 +263,11 @@ impl Service {
 }
 
 /// The keys and values are slices of `result`, so its reservation must not be that of a local replica.
-pub(super) fn decode_shared_result(result: &Bytes) -> OperationResult {
+pub(crate) fn decode_shared_result(result: &Bytes) -> OperationResult {
     codec::decode_shared(result).unwrap_or_else(|_| decode_result(result))
 }
 
-pub(super) fn compute_result_bound_bytes(operation: &Operation) -> usize {
+pub(crate) fn compute_result_bound_bytes(operation: &Operation) -> usize {
     match operation {
         Operation::Read(request) => request.compute_result_bound_bytes(),
         Operation::Changes(request) => {
@@ -300,7 +300,7 @@ fn limit_operation(operation: Operation, reserved_bytes: usize) -> Operation {
     }
 }
 
-pub(super) fn fit_reservation(reservation: &mut Reservation, response: Response) -> OperationResult {
+pub(crate) fn fit_reservation(reservation: &mut Reservation, response: Response) -> OperationResult {
     reservation.resize_to(codec::measure_encoding(&response))?;
     Ok(response)
 }

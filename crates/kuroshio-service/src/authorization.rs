@@ -32,14 +32,14 @@ impl ResultSink for ChangeSink {
 }
 
 /// Delivers `error` as the result of each of `tags`.
-pub(super) fn deliver_error(sink: &dyn ResultSink, tags: impl Iterator<Item = u64>, error: RequestError) {
+pub(crate) fn deliver_error(sink: &dyn ResultSink, tags: impl Iterator<Item = u64>, error: RequestError) {
     let result = codec::encode::<OperationResult>(&Err(error));
     sink.deliver_results(tags.map(|tag| Delivery::new(tag, result.clone())).collect());
 }
 
 impl Service {
     /// Binds the requests of `session` to the database of `record`, and subjects them to its leader's token fences.
-    pub(super) fn authorize_database(
+    pub(crate) fn authorize_database(
         &self,
         session: &Session,
         record: &DatabaseRecord,
@@ -50,7 +50,7 @@ impl Service {
     }
 
     /// Like [`Self::submit_limited_requests`], for the calls of a batch.
-    pub(super) fn submit_requests(
+    pub(crate) fn submit_requests(
         &self,
         session: &Session,
         submissions: Vec<Submission>,
@@ -62,7 +62,7 @@ impl Service {
     }
 
     /// Routes `submissions`, which may change a database, or refuses each if the token has become invalid.
-    pub(super) fn submit_limited_requests(
+    pub(crate) fn submit_limited_requests(
         &self,
         session: &Session,
         submissions: Vec<Submission>,
@@ -129,7 +129,8 @@ impl Service {
         result
     }
 
-    pub(crate) async fn verify_leased_session(&self, session: &Session) -> Result<(), Unknown> {
+    /// Like [`Self::verify_session`], once this node has a token lease.
+    pub async fn verify_leased_session(&self, session: &Session) -> Result<(), Unknown> {
         self.catalog.acquire_token_lease(Some(session.authentication), None).await?;
         self.verify_session(session)
     }

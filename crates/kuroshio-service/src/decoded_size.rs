@@ -57,7 +57,7 @@ impl Service {
     }
 
     /// Reserves the lists of `request` until its database is resolved, and [`Self::charge_decoded_read`] takes over.
-    pub(super) fn reserve_unresolved_read(
+    pub(crate) fn reserve_unresolved_read(
         &self,
         session: &Session,
         request: &ReadRequest,
@@ -68,7 +68,7 @@ impl Service {
     }
 
     /// Reserves the lists of `request` as an open request, because the budget of requests must have room for its result.
-    pub(super) fn charge_decoded_read(
+    pub(crate) fn charge_decoded_read(
         &self,
         session: &Session,
         route: FencedRoute,

@@ -95,6 +95,7 @@ impl SlotState {
 }
 
 impl SlotTable {
+    /// Creates an empty table.
     pub fn new(catalog: Arc<Catalog>, max_connection_count: usize) -> Arc<Self> {
         let max_protected_count = max_connection_count - max_connection_count.div_ceil(EVICTABLE_DIVISOR);
         Arc::new(Self { catalog, max_connection_count, max_protected_count, state: Mutex::default() })

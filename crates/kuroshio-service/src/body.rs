@@ -26,14 +26,14 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time for which the part of a body that has not arrived is reserved.
 const ADVANCE_RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The memory that a request holds besides its body.
-pub(super) const REQUEST_OVERHEAD_BYTES: usize = 4096;
+pub(crate) const REQUEST_OVERHEAD_BYTES: usize = 4096;
 
 /// Counts a unary request toward its database, in the budgets of requests in flight and of open requests.
 pub type DatabaseCharge = [Option<PartitionCharge>; 2];
 
 impl Session {
     /// Returns whether a body of `body_bytes` waits for its memory.
-    pub(super) fn is_body_queued(&self, body_bytes: usize) -> bool {
+    pub(crate) fn is_body_queued(&self, body_bytes: usize) -> bool {
         body_bytes > MAX_UNQUEUED_BODY_BYTES && self.can_pause_upload && !self.exceeds_connection_share
     }
 
@@ -142,7 +142,7 @@ impl Service {
     }
 }
 
-pub(super) fn identify_partition(route: FencedRoute) -> u64 {
+pub(crate) fn identify_partition(route: FencedRoute) -> u64 {
     route.route.database.0
 }
 

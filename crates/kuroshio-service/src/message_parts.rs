@@ -20,11 +20,13 @@ pub fn take_large_entries(response: &mut ReadResponse) -> Option<Vec<Option<Entr
 
 /// A Protobuf message. The concatenation of messages is one message with the fields of all of them.
 pub struct MessageParts {
+    /// The length of the whole encoding.
     pub size_bytes: usize,
     parts: Vec<Box<dyn Iterator<Item = Vec<u8>> + Send>>,
 }
 
 impl MessageParts {
+    /// Wraps a message that is already encoded.
     pub fn from_bytes(encoding: Vec<u8>) -> Self {
         Self { size_bytes: encoding.len(), parts: vec![Box::new(std::iter::once(encoding))] }
     }
@@ -40,12 +42,14 @@ impl MessageParts {
         }
     }
 
+    /// Appends the fields of `other`.
     pub fn append_parts(mut self, other: Self) -> Self {
         self.size_bytes += other.size_bytes;
         self.parts.extend(other.parts);
         self
     }
 
+    /// Appends `message` as the field `field_number`.
     pub fn append_field(self, field_number: u32, message: Self) -> Self {
         let mut prefix = Vec::new();
         encode_key(field_number, WireType::LengthDelimited, &mut prefix);

@@ -13,7 +13,7 @@ const APPLIED_DEFINITION_BYTES: usize = 1536;
 
 impl Service {
     /// Returns the reservation to hold during a creation of `definition_count` databases. That of its body covers one.
-    pub(super) fn reserve_creation(
+    pub(crate) fn reserve_creation(
         &self,
         session: &Session,
         definition_count: usize,
@@ -29,7 +29,7 @@ impl Service {
     /// Refuses `definitions` if their new names would give the scopes of the token more than twice the names that are
     /// still free. Otherwise returns a number of names, at least theirs, that the token may add to those in the copy of
     /// the catalog. The admin token has no limit.
-    pub(super) async fn count_free_names(
+    pub(crate) async fn count_free_names(
         &self,
         session: &Session,
         definitions: &[DatabaseDefinition],

@@ -16,7 +16,6 @@ use tokio::time::Instant;
 
 use super::query::{QueryAttempts, build_changes_operation, compute_result_bound_bytes, fit_reservation};
 use super::{FeedPage, Service, Session, describe_unexpected_response};
-use crate::connection::StallPolicy;
 
 /// A page of several events takes at most 1/16 of the memory that its token may still reserve.
 const PAGE_DIVISOR: usize = 16;
@@ -28,8 +27,17 @@ const PAGE_READ_TIME: Duration = Duration::from_millis(20);
 const FAST_CLIENT_DELAY: Duration = Duration::from_millis(250);
 const MAX_CLIENT_DELAY: Duration = Duration::from_secs(5);
 
+/// The extension of a response whose chunks hold memory of the stream pages.
+#[derive(Clone)]
+pub struct StallPolicy {
+    /// An empty reservation in the share of the stream's token.
+    pub share: Arc<Reservation>,
+    /// The time for which the client may accept none of a page.
+    pub timeout: Duration,
+}
+
 /// Returns the size at which a page ends that `reservation` will hold.
-pub(super) fn compute_max_page_bytes(reservation: &Reservation) -> usize {
+pub(crate) fn compute_max_page_bytes(reservation: &Reservation) -> usize {
     MIN_PAGE_BYTES.max((reservation.get_free_bulk_bytes() + reservation.get_size_bytes()) / PAGE_DIVISOR)
 }
 
@@ -60,7 +68,7 @@ fn take_page_events(
 /// Reads the pages of one stream from the shard. A request limits only the number of events, so that number follows
 /// from the size of the previous page's events.
 #[derive(Default)]
-pub(super) struct StreamPager {
+pub(crate) struct StreamPager {
     mean_event_bytes: Option<usize>,
     /// The arrival of the latest page and the time in which a fast client takes it, unless it reached the end of the feed.
     full_page: Option<(Instant, Duration)>,

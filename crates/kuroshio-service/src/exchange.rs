@@ -72,6 +72,7 @@ pub trait EncodedCall {
     /// Ends the stream.
     type Error;
 
+    /// Decodes and validates the request.
     fn decode_call(self) -> Result<Call, Self::Error>;
 
     /// Converts the refusal of the stream's token.
@@ -80,10 +81,13 @@ pub trait EncodedCall {
 
 /// The answer to the [`Call`] with `client_tag`.
 pub struct Reply {
+    /// The client's number for the call.
     pub client_tag: u64,
+    /// The result, without the events of a feed page.
     pub result: OperationResult,
     /// The events of a feed page, which `result` lacks.
     pub events: Vec<Arc<SharedEvent>>,
+    /// The gateway with the shortest path to the database.
     pub preferred_gateway: Option<NodeId>,
     /// See [`kuroshio_routing::Delivery::credit_count`].
     pub credit_count: Option<u8>,
@@ -92,6 +96,7 @@ pub struct Reply {
 }
 
 impl Reply {
+    /// Returns the reply to a call that was not admitted.
     pub fn new_refusal(client_tag: u64, error: impl Into<RequestError>) -> Self {
         Self {
             client_tag,
@@ -111,11 +116,13 @@ impl Reply {
 
 /// The replies that were ready together. A heartbeat has none.
 pub struct ReplyBatch {
+    /// In the order of their arrival.
     pub replies: Vec<Reply>,
     /// This node, while its replies name preferred gateways.
     pub local_gateway: Option<NodeId>,
     /// Covers `replies`.
     pub reservation: Reservation,
+    /// The queue of the stream, for [`ReplyQueue::defer_reply`].
     pub queue: Arc<ReplyQueue>,
 }
 
@@ -175,6 +182,7 @@ impl Dispatch {
 
 /// The calls that a client sent together.
 pub struct CallBatch<C> {
+    /// In the order of the client's message.
     pub calls: Vec<C>,
     /// The time after which the client waits for none of them.
     pub timeout: Option<Duration>,
@@ -182,6 +190,7 @@ pub struct CallBatch<C> {
 
 type CallBatches<C> = BoxStream<'static, Result<CallBatch<C>, <C as EncodedCall>::Error>>;
 
+/// The reply batches to the calls of one stream.
 pub struct Exchange<C: EncodedCall> {
     service: Arc<Service>,
     session: Session,

@@ -20,7 +20,7 @@ impl Service {
         self.memory.in_flight.create_reservation(session.holder)
     }
 
-    pub(super) fn identify_holder(&self, grant: &Grant) -> Option<u64> {
+    pub(crate) fn identify_holder(&self, grant: &Grant) -> Option<u64> {
         match grant {
             Grant::ClusterAdmin => None,
             // The requests of a replaced secret must not use the share of its successor.
@@ -29,12 +29,12 @@ impl Service {
     }
 
     /// Like [`Self::create_reservation`], in the memory of open requests.
-    pub(crate) fn create_request_reservation(&self, session: &Session) -> Reservation {
+    pub fn create_request_reservation(&self, session: &Session) -> Reservation {
         self.memory.open_requests.create_reservation(session.holder)
     }
 
     /// Like [`Self::create_reservation`], in the memory of feed requests.
-    pub(super) fn create_feed_reservation(&self, session: &Session) -> Reservation {
+    pub(crate) fn create_feed_reservation(&self, session: &Session) -> Reservation {
         self.memory.feed_requests.create_reservation(session.holder)
     }
 
@@ -45,7 +45,7 @@ impl Service {
 
     /// Returns an empty reservation in the share of the token in `headers`. All requests without a token that this node
     /// knows have one budget of their own.
-    pub(crate) fn identify_sender(&self, headers: &HeaderMap, is_feed_request: bool) -> Reservation {
+    pub fn identify_sender(&self, headers: &HeaderMap, is_feed_request: bool) -> Reservation {
         let budget = if is_feed_request { &self.memory.feed_requests } else { &self.memory.open_requests };
         match parse_bearer_token(headers).and_then(|token| self.catalog.authenticate_token(token).ok()) {
             Some(grant) => budget.create_reservation(self.identify_holder(&grant)),
@@ -55,7 +55,7 @@ impl Service {
 
     /// Returns the memory that the token `holder` has for requests to silent shards, which hold `overhead_bytes`
     /// besides their operation.
-    pub(super) fn measure_share_memory(
+    pub(crate) fn measure_share_memory(
         &self,
         holder: Option<u64>,
         overhead_bytes: usize,
@@ -77,7 +77,7 @@ impl Service {
     }
 
     /// Like [`Self::measure_share_memory`], for the token of `session`.
-    pub(super) fn measure_session_memory(&self, session: &Session, overhead_bytes: usize) -> CallerMemory {
+    pub(crate) fn measure_session_memory(&self, session: &Session, overhead_bytes: usize) -> CallerMemory {
         self.measure_share_memory(session.holder, overhead_bytes, session.exceeds_connection_share)
     }
 }

@@ -33,6 +33,7 @@ pub trait NodeInspector: Send + Sync {
     fn get_proof_nonce(&self) -> &str;
 }
 
+/// Asks a [`NodeInspector`] at most once per `READINESS_TTL`.
 pub struct ReadinessCache {
     inspector: Arc<dyn NodeInspector>,
     /// The expiry time, whether the node was ready, and whether it was cut off.
@@ -40,18 +41,22 @@ pub struct ReadinessCache {
 }
 
 impl ReadinessCache {
+    /// Creates a cache whose entry has expired.
     pub fn new(inspector: Arc<dyn NodeInspector>) -> Self {
         Self { inspector, entry: Mutex::new((Instant::now(), true, false)) }
     }
 
+    /// Returns the source of the readiness.
     pub fn get_inspector(&self) -> &dyn NodeInspector {
         &*self.inspector
     }
 
+    /// See [`NodeInspector::get_readiness`].
     pub fn is_ready(&self) -> bool {
         self.get_entry().1
     }
 
+    /// See [`NodeInspector::is_cut_off`].
     pub fn is_cut_off(&self) -> bool {
         self.get_entry().2
     }

@@ -37,6 +37,7 @@ pub fn lower_format_version(mut serialized: Vec<u8>) -> Vec<u8> {
     serialized
 }
 
+/// Returns the serialization of the string `text`.
 pub fn encode_string(text: &str) -> Vec<u8> {
     let mut output = HEADER.to_vec();
     write_string(text, &mut output);
@@ -156,7 +157,9 @@ fn write_literal(text: &str, output: &mut Vec<u8>) -> serde_json::Result<()> {
 /// A JavaScript value that can be summed.
 #[derive(Debug, Clone, PartialEq, PartialOrd)]
 pub enum Numeric {
+    /// A `number`.
     Number(f64),
+    /// A `bigint`.
     BigInt(BigInt),
 }
 
@@ -181,6 +184,7 @@ impl Numeric {
         }
     }
 
+    /// Returns the serialization.
     pub fn encode_value(&self) -> Vec<u8> {
         let mut output = HEADER.to_vec();
         match self {

@@ -13,8 +13,6 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::header_receipt::ReceiptTracker;
-
 /// RFC 9113, 6.9.2.
 const INITIAL_WINDOW_BYTES: usize = 65_535;
 /// A frame is admitted while more than 1/4 of the window is free. A client that reads everything
@@ -49,7 +47,8 @@ impl WindowState {
 }
 
 impl SendWindow {
-    pub(super) fn new(retirement: CancellationToken) -> Arc<Self> {
+    /// Creates the window of a new connection, which `retirement` ends.
+    pub fn new(retirement: CancellationToken) -> Arc<Self> {
         let (free_bytes, size_bytes) = (INITIAL_WINDOW_BYTES, INITIAL_WINDOW_BYTES);
         Arc::new(Self {
             state: Mutex::new(WindowState { free_bytes, size_bytes, queued_bytes: 0, released_count: 0 }),
@@ -60,7 +59,7 @@ impl SendWindow {
     }
 
     /// Records a WINDOW_UPDATE of the connection.
-    pub(super) fn record_increment(&self, size_bytes: usize) {
+    pub fn record_increment(&self, size_bytes: usize) {
         self.update_state(|state| {
             state.free_bytes += size_bytes;
             state.size_bytes = state.size_bytes.max(state.free_bytes);
@@ -68,7 +67,7 @@ impl SendWindow {
     }
 
     /// Records a written DATA frame of any stream.
-    pub(super) fn record_data(&self, size_bytes: usize) {
+    pub fn record_data(&self, size_bytes: usize) {
         self.update_state(|state| state.free_bytes = state.free_bytes.saturating_sub(size_bytes));
     }
 
@@ -105,11 +104,12 @@ impl SendWindow {
     }
 
     /// Ends the watches and completes, once the client keeps them waiting although it has received their frames.
-    pub(super) async fn retire_when_exhausted(&self, tracker: &ReceiptTracker) {
+    /// `confirm_output` completes when the client has received all earlier output.
+    pub async fn retire_when_exhausted<F: Future<Output = ()>>(&self, confirm_output: impl Fn() -> F) {
         loop {
             self.exhaustion_signal.notified().await;
             while let Some(released_count) = self.get_released_count_if_exhausted() {
-                tracker.confirm_output().await;
+                confirm_output().await;
                 sleep(RETIREMENT_DELAY).await;
                 if self.get_released_count_if_exhausted() == Some(released_count) {
                     return self.retirement.cancel();

@@ -8,7 +8,7 @@ use super::Service;
 
 impl Service {
     /// Runs `request`, which resolves the database `name`. Returns `None` if this node learns of a move first.
-    pub(super) async fn run_until_move<F: Future>(
+    pub(crate) async fn run_until_move<F: Future>(
         &self,
         name: &str,
         request: Pin<&mut F>,

@@ -14,6 +14,7 @@ use crate::v8::canonicalize_value;
 /// The first part of the key whose must-be-absent check carries a request id in its second part.
 pub const REQUEST_ID_KEY_PART: &str = "$request_id";
 
+/// Returns the request id that one of `checks` carries under [`REQUEST_ID_KEY_PART`].
 pub fn find_request_id(checks: &[Check]) -> Result<Option<RequestId>, InvalidRequest> {
     static PREFIX: LazyLock<Key> = LazyLock::new(|| kuroshio_proto::key![REQUEST_ID_KEY_PART]);
     let mut id_checks = checks.iter().filter_map(|check| match check {

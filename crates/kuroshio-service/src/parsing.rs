@@ -19,6 +19,7 @@ pub type BodyParser<T> = fn(&[u8], MemoryMeter) -> Result<T, InvalidRequest>;
 
 /// A body in its parsed form.
 pub struct ParsedBody<T> {
+    /// The parsed content.
     pub value: T,
     /// That of [`Service::read_body`]. The caller holds it until it has answered.
     pub reservation: Reservation,

@@ -15,7 +15,7 @@ const MAX_CONFLICT_BYTES: usize = 1024;
 impl Service {
     /// Returns the encoded result of a validated `Commit`, a `Cancel` or a `Lookup`. Each submission may take `timeout`.
     /// `observe_request` sees each before it is sent.
-    pub(super) async fn fetch_delivery(
+    pub(crate) async fn fetch_delivery(
         &self,
         session: &Session,
         route: FencedRoute,

@@ -42,7 +42,7 @@ pub struct FeedPage {
 
 impl FeedPage {
     /// Returns the page of `events`, which is at `position` if there are none.
-    pub(super) fn new(
+    pub(crate) fn new(
         position: FeedPosition,
         events: Vec<Arc<SharedEvent>>,
         reservation: Reservation,
@@ -51,20 +51,20 @@ impl FeedPage {
         Self { events, position, reservation }
     }
 
-    pub(super) fn get_size_bytes(&self) -> usize {
+    pub(crate) fn get_size_bytes(&self) -> usize {
         self.events.iter().map(|event| event.get_size_bytes()).sum()
     }
 
     /// Returns whether the shard ended this page before `limit` events and before its size limit.
-    pub(super) fn is_short(&self, limit: u32) -> bool {
+    pub(crate) fn is_short(&self, limit: u32) -> bool {
         self.events.len() < limit as usize && self.get_size_bytes() < FEED_PAGE_BYTES
     }
 }
 
 /// One reader of a database's change feed.
-pub(super) struct Subscription {
-    pub(super) service: Arc<Service>,
-    pub(super) session: Session,
+pub(crate) struct Subscription {
+    pub(crate) service: Arc<Service>,
+    pub(crate) session: Session,
     name: Arc<str>,
     /// The database of that name to which `after` belongs. `None` before the first page.
     incarnation: Option<Incarnation>,
@@ -78,7 +78,7 @@ pub(super) struct Subscription {
     /// `None` for a long poll, whose page counts as the result of a request.
     pager: Option<StreamPager>,
     /// The start of the first of a stream's consecutive fetches that reached no leader.
-    pub(super) outage_start_time: Option<Instant>,
+    pub(crate) outage_start_time: Option<Instant>,
 }
 
 /// The router keeps the poll of a subscriber that has gone, so the token keeps a part of the request's memory until `deadline`.
@@ -265,7 +265,7 @@ impl Subscription {
         }
     }
 
-    pub(super) async fn wait_for_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
+    pub(crate) async fn wait_for_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
         let (service, name) = (self.service.clone(), self.name.clone());
         loop {
             let after = self.after;
@@ -498,7 +498,7 @@ impl Subscription {
         Ok(page)
     }
 
-    pub(super) fn build_empty_page(&self) -> FeedPage {
+    pub(crate) fn build_empty_page(&self) -> FeedPage {
         let reservation = match self.pager {
             Some(_) => self.service.create_stream_reservation(&self.session),
             None => self.service.create_reservation(&self.session),

@@ -8,19 +8,24 @@
 mod admin;
 mod authorization;
 mod body;
+mod connection_slots;
 mod conversion;
 mod creation_limits;
 mod decoded_size;
 mod decoding_limiter;
 mod escapes;
-pub(crate) mod exchange;
+pub mod exchange;
+mod limits;
 mod message_parts;
 mod outcome;
 mod page_stream;
 mod parsing;
 pub mod query;
+mod readiness;
 mod reply_queue;
+pub mod retry_hash;
 mod route_changes;
+mod send_window;
 mod session;
 mod shares;
 mod shortage;
@@ -29,6 +34,7 @@ mod submission;
 mod subscription;
 mod tag_table;
 mod task_set;
+pub mod v8;
 
 use std::hash::RandomState;
 use std::sync::Arc;
@@ -42,22 +48,24 @@ use kuroshio_routing::ClusterClient;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-pub(crate) use self::body::{DatabaseCharge, MAX_BODY_BYTES, get_body_bytes, read_chunk};
+pub use self::body::{DatabaseCharge, MAX_BODY_BYTES, get_body_bytes, read_chunk};
+pub use self::connection_slots::{ConnectionSlot, OpenCall, SlotTable};
 pub use self::conversion::{MAX_INLINE_RESULT_BYTES, convert_result};
-pub(crate) use self::decoded_size::{measure_bundle_excess, measure_commit_excess};
+pub use self::decoded_size::{measure_bundle_excess, measure_commit_excess};
 use self::decoding_limiter::DecodingLimiter;
-pub(crate) use self::decoding_limiter::StreamLimiter;
-pub(crate) use self::escapes::{check_escape_bytes, reserve_escapes};
-pub(crate) use self::message_parts::{MessageParts, exceeds_page, take_large_entries};
+pub use self::decoding_limiter::StreamLimiter;
+pub use self::escapes::{check_escape_bytes, reserve_escapes};
+pub use self::limits::{GatewayLimits, GatewayMemory};
+pub use self::message_parts::{MessageParts, exceeds_page, take_large_entries};
 pub use self::page_stream::PageStream;
-pub(crate) use self::parsing::{BodyParser, ParsedBody};
-pub(crate) use self::reply_queue::{MIN_REPLY_BYTES, ReplyQueue};
+pub use self::parsing::{BodyParser, ParsedBody};
+pub use self::readiness::{NodeInspector, ReadinessCache};
+pub use self::reply_queue::{MIN_REPLY_BYTES, ReplyQueue};
+pub use self::send_window::SendWindow;
 pub use self::session::Session;
-pub(crate) use self::shortage::describe_discarded_result;
+pub use self::shortage::describe_discarded_result;
+pub use self::stream_pages::StallPolicy;
 pub use self::subscription::FeedPage;
-use crate::connection::SendWindow;
-use crate::limits::{GatewayLimits, GatewayMemory};
-use crate::readiness::{NodeInspector, ReadinessCache};
 
 /// The state that all client connections of a node share.
 pub struct Service {
@@ -70,8 +78,9 @@ pub struct Service {
     /// Cancelled when the node begins to shut down. Open streams then end cleanly.
     pub shutdown: CancellationToken,
     /// The administrative changes in flight. A shutdown closes it, and waits for them.
-    pub(crate) changes: TaskTracker,
-    pub(crate) readiness: ReadinessCache,
+    pub changes: TaskTracker,
+    /// The node's recent readiness.
+    pub readiness: ReadinessCache,
     memory: GatewayMemory,
     stream_stall_timeout: Duration,
     max_database_count: usize,
@@ -110,7 +119,7 @@ impl Service {
     /// Returns whether the node is cut off, and then retires the HTTP/2 connection of `window`, so that a load balancer can
     /// choose another node. All of its streams end, because Node.js can hold a call until every stream of a connection with a
     /// GOAWAY has ended.
-    pub(crate) fn retire_if_cut_off(&self, window: Option<&SendWindow>) -> bool {
+    pub fn retire_if_cut_off(&self, window: Option<&SendWindow>) -> bool {
         let is_cut_off = self.readiness.is_cut_off();
         if is_cut_off && let Some(window) = window {
             window.get_retirement_token().cancel();
@@ -169,7 +178,8 @@ impl Service {
     }
 }
 
-pub(crate) fn get_required_access(operation: &Operation) -> Access {
+/// Returns the access that a token needs for `operation`.
+pub fn get_required_access(operation: &Operation) -> Access {
     match operation {
         Operation::Lookup(_) | Operation::Read(_) | Operation::Changes(_) | Operation::Describe => {
             Access::Read

@@ -20,7 +20,7 @@ const PERMIT_BYTES_PER_LOOP: usize = 64 << 10;
 type Semaphores = DashMap<Option<u64>, Arc<Semaphore>>;
 
 /// One semaphore for each token that holds or awaits permits.
-pub(super) struct DecodingLimiter(Arc<Semaphores>);
+pub(crate) struct DecodingLimiter(Arc<Semaphores>);
 
 impl DecodingLimiter {
     pub fn new() -> Self {
@@ -66,6 +66,7 @@ pub struct StreamLimiter {
 }
 
 impl StreamLimiter {
+    /// Creates the limiter of a stream of `session`.
     pub fn new(service: Arc<Service>, session: &Session) -> Self {
         Self { share: service.create_request_reservation(session), service, uncounted_bytes: 0 }
     }

@@ -124,6 +124,7 @@ pub struct Deliveries {
     pub repetitions: Vec<Repetition>,
 }
 
+/// The unanswered requests and the unsent results of one stream.
 pub struct ReplyQueue(Mutex<QueueState>);
 
 struct QueueState {
@@ -275,6 +276,7 @@ impl ReplyQueue {
         self.queue_result(tag, QueuedResult::Decoded(Box::new(result)), credit_count, reservation);
     }
 
+    /// Queues a page of the feed as the result of the request `tag`.
     pub fn deliver_page(&self, tag: u64, FeedPage { events, position, reservation }: FeedPage) {
         self.queue_result(
             tag,

@@ -9,34 +9,36 @@ use kuroshio_proto::{Authentication, Unknown, UnknownReason};
 use parking_lot::Mutex;
 
 use super::Service;
-use crate::connection::SendWindow;
 use crate::connection_slots::ConnectionSlot;
+use crate::send_window::SendWindow;
 
 /// An authenticated token.
 #[derive(Clone)]
 pub struct Session {
     token: Box<str>,
-    pub(super) credential: Credential,
-    pub(crate) grant: Grant,
-    pub(super) authentication: Authentication,
+    pub(crate) credential: Credential,
+    /// The permissions of the token.
+    pub grant: Grant,
+    pub(crate) authentication: Authentication,
     /// Identifies the shares of the token in the budgets.
-    pub(super) holder: Option<u64>,
+    pub(crate) holder: Option<u64>,
     /// The catalog's token revision, read before `grant` was.
     token_revision: u64,
     /// The monotonic time at which the gateway began to handle the request.
-    pub(crate) received_us: u64,
+    pub received_us: u64,
     /// See [`ConnectionSlot::exceeds_share`].
-    pub(super) exceeds_connection_share: bool,
+    pub(crate) exceeds_connection_share: bool,
     /// Whether the body belongs to one call, and can stay in its socket without delaying another.
-    pub(crate) can_pause_upload: bool,
+    pub can_pause_upload: bool,
     /// `None` with HTTP/1.1.
-    pub(super) window: Option<Arc<SendWindow>>,
-    pub(crate) credit_count: CreditCount,
+    pub(crate) window: Option<Arc<SendWindow>>,
+    /// Set by each result.
+    pub credit_count: CreditCount,
 }
 
 /// The [`kuroshio_routing::Delivery::credit_count`] of the latest result of a unary call.
 #[derive(Default)]
-pub(crate) struct CreditCount(pub(crate) Mutex<Option<u8>>);
+pub struct CreditCount(pub Mutex<Option<u8>>);
 
 impl Clone for CreditCount {
     fn clone(&self) -> Self {
@@ -44,7 +46,7 @@ impl Clone for CreditCount {
     }
 }
 
-pub(super) fn parse_bearer_token(headers: &HeaderMap) -> Option<&str> {
+pub(crate) fn parse_bearer_token(headers: &HeaderMap) -> Option<&str> {
     let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }
