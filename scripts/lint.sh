@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs and runs the formatters and linters of shell, Python, C++ and Rust, and checks the links of the documentation and the formats.
+# Installs and runs the formatters and linters of shell, Python, C++ and Rust, and checks the links of the documentation, the formats and the imports.
 # test-typescript.sh runs ESLint.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -12,6 +12,7 @@ scripts/install-test-tools.sh
 .test-tools/python/bin/ruff check --no-cache
 scripts/check-links.py
 scripts/check-formats.py
+scripts/check-imports.py
 patch --dry-run --strip=1 --force --silent <scripts/next-version.patch
 
 for program in clang-format clang-tidy jq; do

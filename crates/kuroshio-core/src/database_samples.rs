@@ -4,9 +4,9 @@
 //! The host adds the time of the jobs that serve one database, such as scans.
 
 use futures::channel::oneshot;
-use kuroshio_pipeline::DatabaseLoad;
 use kuroshio_placement::DatabaseSample;
 use kuroshio_proto::ShardId;
+use kuroshio_state::DatabaseLoad;
 
 use crate::{NodeCore, Outputs, ShardInput};
 
@@ -48,8 +48,8 @@ impl NodeCore {
 
 #[cfg(test)]
 mod tests {
-    use kuroshio_pipeline::DatabaseUsage;
     use kuroshio_proto::DatabaseId;
+    use kuroshio_state::DatabaseUsage;
 
     use super::*;
 

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use kuroshio_catalog::DatabaseRecord;
-use kuroshio_pipeline::list_stored_sizes;
 use kuroshio_proto::{DatabaseId, InvalidRequest, Route, ShardId};
+use kuroshio_state::list_stored_sizes;
 use kuroshio_storage::StateStore;
 use serde::{Deserialize, Serialize};
 

@@ -6,9 +6,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use kuroshio_admission::{DiskBudget, DiskSpace};
-use kuroshio_pipeline::decode_history_time_ms;
 use kuroshio_proto::ShardId;
 use kuroshio_rocksdb::{RocksOptions, RocksStore};
+use kuroshio_state::decode_history_time_ms;
 use kuroshio_storage::{HistoryOptions, OsFileSystem, SegmentedStore, StorageError};
 
 use self::job_queue::JobQueue;

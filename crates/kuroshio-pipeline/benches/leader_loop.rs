@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kuroshio_admission::NodeBudget;
-use kuroshio_pipeline::{Applier, Pipeline, PipelineConfig};
+use kuroshio_pipeline::{Pipeline, PipelineConfig};
 use kuroshio_proto::*;
+use kuroshio_state::Applier;
 use kuroshio_storage::{MemoryStore, StateStore, WriteBatch};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

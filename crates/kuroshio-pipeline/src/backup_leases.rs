@@ -9,8 +9,7 @@ use std::ops::Range;
 use foldhash::HashMap;
 use kuroshio_proto::transfer::Partition;
 use kuroshio_proto::{BackupPass, DatabaseId};
-
-use crate::format::descriptor::Header;
+use kuroshio_state::format::descriptor::Header;
 
 /// It outlasts one failed listing.
 const LEASE_US: u64 = 10_000_000;

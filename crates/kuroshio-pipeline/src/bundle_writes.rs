@@ -4,14 +4,10 @@
 
 use foldhash::HashMap;
 use kuroshio_proto::{Key, prefetch_later_element};
-
-use crate::format::row::Row;
+use kuroshio_state::format::row::{Row, RowWrite};
 
 /// The number of writes up to which a linear search is faster than an index.
 const MAX_UNINDEXED_WRITE_COUNT: usize = 8;
-
-/// A key with its new row, or with `None` for a removal.
-pub(crate) type RowWrite = (Key, Option<Row>);
 
 /// Holds the last write of each key.
 pub(crate) struct BundleWrites<'a> {

@@ -11,8 +11,9 @@ use kuroshio_proto::limits::MAX_COMMIT_READ_BYTES;
 use kuroshio_proto::{
     DatabaseId, OperationResult, Outcome, ReadRequest, Response, ShardReply, Unknown, UnknownReason, codec,
 };
+use kuroshio_state::result_meter::encode_result;
 
-use crate::gate::{QueryKind, encode_result};
+use crate::gate::QueryKind;
 
 /// The state of a waiter whose commit has a read.
 pub(crate) enum CommitRead {

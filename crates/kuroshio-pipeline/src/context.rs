@@ -7,20 +7,20 @@ use kuroshio_admission::{BudgetShare, ByteBudget, DiskPriority, Reservation, Res
 use kuroshio_proto::{
     BaseFetch, CheckpointAssignment, DatabaseId, MoveAssignment, NodeId, Now, ShardId, Value,
 };
+use kuroshio_state::feed_retention::EarlyTrims;
+use kuroshio_state::format::layout::KeySpace;
+use kuroshio_state::work::WorkMeter;
 use kuroshio_storage::{StateStore, StoreSnapshot};
 
 use crate::backup_leases::BackupLeases;
 use crate::database::{ProgressClock, PurgeSchedule};
 use crate::disk_share::DiskShare;
-use crate::feed_retention::EarlyTrims;
-use crate::format::layout::KeySpace;
 use crate::gate::{Gate, Waiter};
 use crate::job::{PipelineJob, Task};
 use crate::maintenance::Schedule;
 use crate::memory_waiters::MemoryWaiters;
 use crate::overlay::Overlay;
 use crate::route_confirmation::RouteConfirmations;
-use crate::work::WorkMeter;
 use crate::writer::Writer;
 use crate::{PipelineConfig, PipelineMetrics, QuorumTime};
 

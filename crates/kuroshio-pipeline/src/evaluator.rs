@@ -21,21 +21,20 @@ use kuroshio_proto::{
     Bundle, Check, Commit, Entry, Expiry, FailedCheck, Key, KeyRange, Mutation, MutationResult, Outcome,
     ProtocolVersion, Rejection, RejectionReason, Value, Versionstamp,
 };
+use kuroshio_state::format::lease_key::Leases;
+use kuroshio_state::format::purge::PurgeSet;
+use kuroshio_state::format::request_record::RequestRecord;
+use kuroshio_state::format::row::{Row, RowValue, RowWrite};
+use kuroshio_state::format::stamped_key::build_stamped_key;
+use kuroshio_state::read::RangeDigest;
+use kuroshio_state::work::{OPERATION_NS, RANGE_ROW_NS};
 
-use self::claim::Leases;
-pub(crate) use self::claim::{matches_queue_key, parse_lease_end_ms};
 use self::lease_removal::LeaseRemoval;
 pub(crate) use self::ranked_set::compute_score;
 use self::set_protection::SetProtection;
-use crate::bundle_writes::{BundleWrites, RowWrite};
-use crate::format::purge::PurgeSet;
-use crate::format::request_record::RequestRecord;
-use crate::format::row::{Row, RowValue};
-use crate::format::stamped_key::build_stamped_key;
+use crate::bundle_writes::BundleWrites;
 use crate::quorum_time::BatchTime;
 use crate::range_set::RangeSet;
-use crate::read::RangeDigest;
-use crate::work::{OPERATION_NS, RANGE_ROW_NS};
 
 /// Something that takes a sequence number and has a feed event.
 #[derive(Debug)]

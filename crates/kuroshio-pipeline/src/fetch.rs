@@ -5,17 +5,17 @@
 //! Evaluation requests what it still needs.
 
 use std::ops::ControlFlow;
-use std::sync::Arc;
 
 use indexmap::IndexMap;
-use kuroshio_proto::{DatabaseId, Key, KeyRange, ShardId};
-use kuroshio_storage::{Direction, Prefetch, ReadError, StoreSnapshot};
+use kuroshio_proto::{Key, KeyRange};
+use kuroshio_state::format::layout::{ScanAllowance, StoreView};
+use kuroshio_state::format::purge::PurgeSet;
+use kuroshio_state::format::row::Row;
+use kuroshio_state::format::row_bounds::RowBounds;
+use kuroshio_state::read::ROWS_PER_READ;
+use kuroshio_storage::{Direction, ReadError};
 
 use crate::evaluator::{Missing, RangeAccess};
-use crate::format::layout::{KeySpace, ScanAllowance, Section, StoreView};
-use crate::format::purge::PurgeSet;
-use crate::format::row::Row;
-use crate::format::row_bounds::RowBounds;
 use crate::overlay::{Overlay, SLOT_OVERHEAD_BYTES};
 
 /// The rows up to which a range fetch reads ahead, so that consecutive pops share one scan.
@@ -24,8 +24,6 @@ const READ_AHEAD_ROW_COUNT: usize = 64;
 const MAX_FETCH_GROWTH: usize = 4;
 /// A needed value of this size is never omitted, because its slot takes about as much. It covers the leaves of ranked sets.
 const MAX_UNLIMITED_VALUE_BYTES: usize = 2 * SLOT_OVERHEAD_BYTES;
-/// The scanned rows that cost as much as one point read.
-pub(crate) const ROWS_PER_READ: usize = 8;
 
 /// The parameters that the fetches of one round share.
 #[derive(Debug, Clone, Copy, Default)]
@@ -210,18 +208,6 @@ impl Fetch {
             })
             .sum()
     }
-}
-
-/// Returns the lookups of the rows of `keys` in `snapshot`, if there are any.
-pub(crate) fn build_prefetch<'a>(
-    shard: ShardId,
-    snapshot: &Arc<dyn StoreSnapshot>,
-    database: DatabaseId,
-    keys: impl IntoIterator<Item = &'a Key>,
-) -> Option<Arc<Prefetch>> {
-    let key_space = KeySpace { shard, database };
-    let keys: Vec<_> = keys.into_iter().map(|key| key_space.build_key(Section::Rows, key).to_vec()).collect();
-    (!keys.is_empty()).then(|| Prefetch::new(snapshot.clone(), keys))
 }
 
 fn count_range_reads(access: &RangeAccess) -> usize {

@@ -9,15 +9,16 @@ use std::sync::Arc;
 
 use crate::commit_read::{CommitRead, PendingRead, combine_results, extract_outcome};
 use crate::database::token_fences::ShardFences;
-use crate::format::descriptor::Header;
 
 use bytes::Bytes;
 use kuroshio_admission::{Reservation, ShareCharge, TokenCharge};
 use kuroshio_proto::{
     Authentication, BackupPass, ChangesRequest, DatabaseId, FeedPosition, FencedRoute, Forwarding, NodeId,
-    OperationResult, OrderedSlab, ReadRequest, ReplyAddress, RequestId, Response, SecretId, ShardId,
-    ShardReply, Shortage, StateEvidence, Unknown, UnknownReason, codec,
+    OrderedSlab, ReadRequest, ReplyAddress, RequestId, Response, SecretId, ShardId, ShardReply, Shortage,
+    StateEvidence, Unknown, UnknownReason,
 };
+use kuroshio_state::format::descriptor::Header;
+use kuroshio_state::result_meter::encode_result;
 
 /// The right to send one reply.
 #[derive(Debug)]
@@ -274,10 +275,6 @@ impl Gate {
         let answered = self.replies.into_iter().map(|(address, _)| address);
         answered.chain(waiters.into_iter().map(|waiter| waiter.address)).collect()
     }
-}
-
-pub(crate) fn encode_result(result: &OperationResult) -> Bytes {
-    codec::encode(result)
 }
 
 pub(crate) fn encode_unknown(reason: UnknownReason, message: String) -> Bytes {

@@ -8,19 +8,21 @@ use kuroshio_admission::Reservation;
 use kuroshio_proto::{
     DatabaseId, FenceSet, Flow, Key, MoveStatus, ReadRequest, RequestClass, RequestId, Response,
 };
+use kuroshio_state::export::ChunkRead;
+use kuroshio_state::feed::FeedRead;
+use kuroshio_state::format::descriptor::Descriptor;
+use kuroshio_state::format::erasure::ErasureFilter;
+use kuroshio_state::format::layout::{KeySpace, StoreView, convert_blocking_error};
+use kuroshio_state::format::request_record::{RecordLookup, UnreservedOutcome, find_records};
+use kuroshio_state::read::{CapturedRead, ReadOutput};
+use kuroshio_state::result_meter::encode_result;
+use kuroshio_state::state_reader::build_prefetch;
 use kuroshio_storage::{Prefetch, ReadError, ReadMode, StorageError, StoreSnapshot};
 
 use crate::database::token_fences::load_fences;
-use crate::export::ChunkRead;
-use crate::feed::FeedRead;
-use crate::fetch::{Fetch, build_prefetch};
-use crate::format::descriptor::Descriptor;
-use crate::format::erasure::ErasureFilter;
-use crate::format::layout::{KeySpace, StoreView};
-use crate::format::request_record::{RecordLookup, UnreservedOutcome, find_records};
-use crate::gate::{Query, encode_result};
+use crate::fetch::Fetch;
+use crate::gate::Query;
 use crate::maintenance::{MaintenanceScan, ScheduleScan};
-use crate::read::{CapturedRead, ReadOutput};
 use crate::recent_ids::SliceLoad;
 use crate::record_upload::{UploadedRecord, decode_chunks};
 use crate::requests::{RequestIndex, WaiterKind, hide_deleted_record, select_reply};
@@ -249,13 +251,5 @@ impl std::fmt::Debug for PipelineJob {
 impl std::fmt::Debug for PipelineJobResult {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.debug_struct("PipelineJobResult").field("database", &self.database).finish_non_exhaustive()
-    }
-}
-
-/// Converts the error of a read in `ReadMode::Blocking`.
-pub(crate) fn convert_blocking_error(error: ReadError) -> StorageError {
-    match error {
-        ReadError::Storage(error) => error,
-        ReadError::NotCached => StorageError::Io("a blocking read failed with NotCached".to_owned()),
     }
 }

@@ -14,19 +14,19 @@ use std::ops::ControlFlow::{Break, Continue};
 
 use foldhash::HashMap;
 use kuroshio_proto::{DatabaseId, Key, KeyRange};
+use kuroshio_state::feed::load_last_position;
+use kuroshio_state::feed_retention::EarlyTrim;
+use kuroshio_state::format::descriptor::{Contents, Descriptor, select_earliest};
+use kuroshio_state::format::entry::append_write;
+use kuroshio_state::format::erasure::Sweep;
+use kuroshio_state::format::layout::{Section, StoreKey, StoreView, split_suffix};
+use kuroshio_state::format::purge::{PurgeId, PurgeProgress};
+use kuroshio_state::format::request_record::{
+    BUCKET_MS, decode_first_sequence, measure_timed_value, purge_outcomes,
+};
+use kuroshio_state::format::row::Row;
+use kuroshio_state::{DatabaseLoad, DatabaseUsage};
 use kuroshio_storage::{Direction, ReadError, RecordSummary};
-use xxhash_rust::xxh3::xxh3_64;
-
-use crate::feed::load_last_position;
-use crate::feed_retention::EarlyTrim;
-use crate::format::descriptor::{Contents, Descriptor, select_earliest};
-use crate::format::entry::append_write;
-use crate::format::erasure::Sweep;
-use crate::format::layout::{Section, StoreKey, StoreView, split_suffix};
-use crate::format::purge::{PurgeId, PurgeProgress};
-use crate::format::request_record::{BUCKET_MS, decode_first_sequence, measure_timed_value, purge_outcomes};
-use crate::format::row::Row;
-use crate::{DatabaseLoad, DatabaseUsage};
 
 /// The records of one kind that a run removes. A database with more runs again at once.
 const MAX_RECORD_COUNT: usize = 65_536;
@@ -45,71 +45,6 @@ const DESCRIPTOR_PAGE_COUNT: usize = 4096;
 /// Returns the time by which the removal of a key with `ttl_ms` is deferred, to batch it with others.
 pub(crate) fn compute_expiry_delay_ms(ttl_ms: u64) -> u64 {
     (ttl_ms / 4).clamp(100, 5000)
-}
-
-/// Returns the most by which trimming follows the end of a record's retention.
-pub(crate) fn compute_trim_margin_ms(retention_ms: u64) -> u64 {
-    (retention_ms / 16).clamp(100, 60_000)
-}
-
-/// Returns when the oldest record, from `oldest_time_ms`, is trimmed: within a margin after its retention, which batches
-/// deletions. Each database has periodic times with a phase of its own, so its feed and its request records share a run,
-/// and databases that were written together are not trimmed together.
-fn compute_trim_time_ms(database: DatabaseId, oldest_time_ms: Option<u64>, retention_ms: u64) -> Option<u64> {
-    let margin_ms = compute_trim_margin_ms(retention_ms);
-    let latest_time_ms = oldest_time_ms?.saturating_add(retention_ms).saturating_add(margin_ms);
-    // The last quarter keeps a run from being due again for the records that its horizon has just missed.
-    let period_ms = margin_ms - margin_ms / 4;
-    let phase_ms = xxh3_64(&database.0.to_be_bytes()) % period_ms;
-    Some(latest_time_ms - (latest_time_ms - phase_ms) % period_ms)
-}
-
-impl Descriptor {
-    /// Returns the quorum time at which the next maintenance run is due. No overdue key is removed before
-    /// `min_expiry_time_ms`, and an unfinished purge or erasure continues at `purge_time_ms`.
-    pub fn get_maintenance_time_ms(
-        &self,
-        database: DatabaseId,
-        min_expiry_time_ms: u64,
-        purge_time_ms: u64,
-    ) -> Option<u64> {
-        if self.header.is_sealed() {
-            return None;
-        }
-        let times_ms = [
-            self.get_feed_trim_time_ms(database),
-            self.get_request_trim_time_ms(database),
-            self.get_expiry_time_ms().map(|time_ms| time_ms.max(min_expiry_time_ms)),
-            self.contents.has_background_ranges().then_some(purge_time_ms),
-        ];
-        times_ms.into_iter().flatten().min()
-    }
-
-    fn get_expiry_time_ms(&self) -> Option<u64> {
-        Some(self.contents.earliest_deadline_ms?.saturating_add(self.contents.expiry_delay_ms))
-    }
-
-    fn get_feed_trim_time_ms(&self, database: DatabaseId) -> Option<u64> {
-        if self.contents.feed_bytes > self.header.settings.max_feed_bytes {
-            return Some(0);
-        }
-        compute_trim_time_ms(
-            database,
-            self.contents.oldest_feed_time_ms,
-            self.header.settings.feed_retention_ms,
-        )
-    }
-
-    fn get_request_trim_time_ms(&self, database: DatabaseId) -> Option<u64> {
-        if self.contents.timed_records.purge_suffix.is_some() {
-            return Some(0);
-        }
-        compute_trim_time_ms(
-            database,
-            self.contents.oldest_request_time_ms,
-            self.header.settings.request_retention_ms,
-        )
-    }
 }
 
 /// The result of a maintenance scan.
@@ -449,6 +384,8 @@ impl Schedule {
 
 #[cfg(test)]
 mod tests {
+    use kuroshio_state::maintenance_times::compute_trim_time_ms;
+
     use super::*;
 
     const RETENTION_MS: u64 = 160_000;

@@ -20,14 +20,14 @@ use std::ops::Bound::{Excluded, Included};
 use itertools::Either;
 use kuroshio_admission::release_bytes;
 use kuroshio_proto::{Entry, Key, KeyRange, RangeRead, Value, prefetch_later_element};
+use kuroshio_state::format::descriptor::Header;
+use kuroshio_state::format::purge::PurgeSet;
+use kuroshio_state::format::row::Row;
+use kuroshio_state::read::{CaptureCost, LoadTicket, RangeOverlay, UnappliedRows};
 
 use crate::coverage::Coverage;
 use crate::evaluator::{RowIterator, RowSource};
-use crate::format::descriptor::Header;
-use crate::format::purge::PurgeSet;
-use crate::format::row::Row;
 use crate::key_map::{InlineKey, KeyMap};
-use crate::read::{CaptureCost, RangeOverlay};
 
 pub(crate) const SLOT_OVERHEAD_BYTES: usize = 224;
 /// The writes without a range access after which the ordered index is no longer maintained.
@@ -90,11 +90,79 @@ pub(crate) struct Overlay {
     slot_bytes: usize,
 }
 
-/// The state in which a load of unpinned keys has started.
-#[derive(Clone, Copy)]
-pub(crate) struct LoadTicket {
-    evictable_sequence: u64,
-    reset_count: u64,
+impl UnappliedRows for Overlay {
+    fn is_applied(&self, sequence: u64) -> bool {
+        sequence <= self.evictable_sequence
+    }
+
+    fn get_committed_row(&self, key: &[u8], committed_sequence: u64) -> Option<Option<&Row>> {
+        let mut version = self.slots.get_value(key)?.version.as_ref()?;
+        while version.sequence > committed_sequence {
+            version = &self.get_undo_record(version).previous;
+        }
+        let row = self.get_version_row(version);
+        (!row.is_some_and(Row::is_omitted)).then_some(row)
+    }
+
+    fn capture_range(
+        &mut self,
+        read: &RangeRead,
+        committed: &Header,
+        purges: &PurgeSet,
+        cost: &mut CaptureCost,
+    ) -> Option<RangeOverlay> {
+        let mut rows = Vec::new();
+        if read.range.is_empty() || self.is_applied(committed.sequence) {
+            return Some(rows);
+        }
+        let indexed_key_count = self.index_written_keys(cost.slice_row_count);
+        cost.passed_row_count += indexed_key_count;
+        cost.indexed_key_count += indexed_key_count;
+        if !self.are_written_keys_indexed() {
+            return None;
+        }
+        let keys = self.iter_written_keys(&read.range);
+        let max_live_row_count = cost.live_row_count + read.limit as usize;
+        for (key, deletion_sequence) in
+            if read.reverse { Either::Left(keys.rev()) } else { Either::Right(keys) }
+        {
+            // A read of a queue's head passes every unapplied pop, and a lookup in `slots` misses the CPU cache.
+            let row = if deletion_sequence.is_some_and(|sequence| sequence <= committed.sequence) {
+                debug_assert!(matches!(self.get_committed_row(key, committed.sequence), Some(None)));
+                Some(None)
+            } else {
+                self.get_committed_row(key, committed.sequence)
+            };
+            rows.extend(row.map(|row| (key.clone(), row.cloned())));
+            if row
+                .flatten()
+                .is_some_and(|row| row.is_live_at(committed.time_ms) && !purges.contains_row(key, row))
+            {
+                cost.live_row_count += 1;
+            } else {
+                cost.passed_row_count += 1;
+            }
+            if cost.passed_row_count.max(cost.live_row_count) > cost.slice_row_count {
+                return None;
+            }
+            if cost.live_row_count > max_live_row_count {
+                break;
+            }
+        }
+        Some(rows)
+    }
+
+    fn start_load(&self) -> LoadTicket {
+        LoadTicket { evictable_sequence: self.evictable_sequence, reset_count: self.reset_count }
+    }
+
+    fn cache_loaded_rows(&mut self, ticket: LoadTicket, rows: Vec<(Key, Option<Row>)>) {
+        if ticket.reset_count == self.reset_count && self.max_evicted_sequence <= ticket.evictable_sequence {
+            for (key, row) in rows {
+                self.insert_fetched_row(&key, row, 0);
+            }
+        }
+    }
 }
 
 impl RowSource for Overlay {
@@ -230,25 +298,6 @@ impl Overlay {
         self.insert_fetched_row(&entry.key, Some(entry.into()), 0);
     }
 
-    /// Returns whether a new snapshot has every version up to `sequence`.
-    pub fn is_applied(&self, sequence: u64) -> bool {
-        sequence <= self.evictable_sequence
-    }
-
-    /// Precedes a load of rows from a new snapshot.
-    pub fn start_load(&self) -> LoadTicket {
-        LoadTicket { evictable_sequence: self.evictable_sequence, reset_count: self.reset_count }
-    }
-
-    /// Caches the `rows` of a load, unless a later version of any key may have left memory meanwhile.
-    pub fn cache_loaded_rows(&mut self, ticket: LoadTicket, rows: Vec<(Key, Option<Row>)>) {
-        if ticket.reset_count == self.reset_count && self.max_evicted_sequence <= ticket.evictable_sequence {
-            for (key, row) in rows {
-                self.insert_fetched_row(&key, row, 0);
-            }
-        }
-    }
-
     /// Empties the overlay, because the store's rows were replaced.
     pub fn take_contents(&mut self) -> Self {
         std::mem::replace(self, Self { reset_count: self.reset_count + 1, ..Self::default() })
@@ -306,66 +355,6 @@ impl Overlay {
         }
         slot.version = Some(Version { row, sequence, undo_position });
         previous_deadline_ms
-    }
-
-    /// Returns the row of `key` at `committed_sequence`, or `None` if a new snapshot must provide it.
-    pub fn get_committed_row(&self, key: &[u8], committed_sequence: u64) -> Option<Option<&Row>> {
-        let mut version = self.slots.get_value(key)?.version.as_ref()?;
-        while version.sequence > committed_sequence {
-            version = &self.get_undo_record(version).previous;
-        }
-        let row = self.get_version_row(version);
-        (!row.is_some_and(Row::is_omitted)).then_some(row)
-    }
-
-    /// Copies what `read` needs besides a new snapshot to see the state of `committed`. Returns `None` if that
-    /// exceeds the slice of `cost`.
-    pub fn capture_range(
-        &mut self,
-        read: &RangeRead,
-        committed: &Header,
-        purges: &PurgeSet,
-        cost: &mut CaptureCost,
-    ) -> Option<RangeOverlay> {
-        let mut rows = Vec::new();
-        if read.range.is_empty() || self.is_applied(committed.sequence) {
-            return Some(rows);
-        }
-        let indexed_key_count = self.index_written_keys(cost.slice_row_count);
-        cost.passed_row_count += indexed_key_count;
-        cost.indexed_key_count += indexed_key_count;
-        if !self.are_written_keys_indexed() {
-            return None;
-        }
-        let keys = self.iter_written_keys(&read.range);
-        let max_live_row_count = cost.live_row_count + read.limit as usize;
-        for (key, deletion_sequence) in
-            if read.reverse { Either::Left(keys.rev()) } else { Either::Right(keys) }
-        {
-            // A read of a queue's head passes every unapplied pop, and a lookup in `slots` misses the CPU cache.
-            let row = if deletion_sequence.is_some_and(|sequence| sequence <= committed.sequence) {
-                debug_assert!(matches!(self.get_committed_row(key, committed.sequence), Some(None)));
-                Some(None)
-            } else {
-                self.get_committed_row(key, committed.sequence)
-            };
-            rows.extend(row.map(|row| (key.clone(), row.cloned())));
-            if row
-                .flatten()
-                .is_some_and(|row| row.is_live_at(committed.time_ms) && !purges.contains_row(key, row))
-            {
-                cost.live_row_count += 1;
-            } else {
-                cost.passed_row_count += 1;
-            }
-            if cost.passed_row_count.max(cost.live_row_count) > cost.slice_row_count {
-                return None;
-            }
-            if cost.live_row_count > max_live_row_count {
-                break;
-            }
-        }
-        Some(rows)
     }
 
     pub fn is_covered(&self, key: &Key) -> bool {

@@ -18,6 +18,7 @@ use kuroshio_proto::{
     BaseFetch, BaseResult, CheckpointAssignment, DatabaseId, FenceSet, FencedRoute, MoveAssignment, Now,
     Operation, ProtocolVersion, ReplyAddress, Route, ShardId, ShardReply, codec,
 };
+use kuroshio_state::DatabaseLoad;
 use kuroshio_storage::{StateStore, StorageError};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -32,7 +33,7 @@ use crate::maintenance::{Schedule, ScheduleScan};
 use crate::memory_waiters::MemoryWaiters;
 use crate::overlay::Overlay;
 use crate::writer::{EncodedEntry, Writer};
-use crate::{DatabaseLoad, PipelineConfig, PipelineJob, PipelineJobResult, PipelineMetrics, QuorumTime};
+use crate::{PipelineConfig, PipelineJob, PipelineJobResult, PipelineMetrics, QuorumTime};
 
 /// The maintenance runs that one call of `advance_stages` starts, and the unfinished jobs at which it starts none.
 const MAINTENANCE_JOB_COUNT: usize = 64;

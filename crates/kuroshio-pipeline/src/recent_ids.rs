@@ -18,12 +18,12 @@ use std::ops::ControlFlow;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use kuroshio_proto::RequestId;
+use kuroshio_state::format::layout::StoreView;
+use kuroshio_state::format::request_record::{BUCKET_MS, scan_timed_records};
 use kuroshio_storage::ReadError;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::format::layout::StoreView;
-use crate::format::request_record::{BUCKET_MS, scan_timed_records};
 use crate::id_hash::localize_hash;
 
 /// A fingerprint holds the number of its time bucket within the slice above this many bits of a hash.

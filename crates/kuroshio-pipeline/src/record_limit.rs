@@ -8,12 +8,12 @@
 //! `QuotaExceeded`.
 
 use kuroshio_proto::{Bundle, DatabaseSettings, MAX_ELEMENT_BYTES, RequestId, SpaceEffect, codec};
+use kuroshio_state::format::descriptor::Contents;
+use kuroshio_state::format::recorded_reply::measure_result_keys;
+use kuroshio_state::format::request_record::get_charged_bytes;
+use kuroshio_state::format::row_bounds::RowBounds;
 
 use crate::evaluator::Evaluation;
-use crate::format::descriptor::Contents;
-use crate::format::recorded_reply::measure_result_keys;
-use crate::format::request_record::get_charged_bytes;
-use crate::format::row_bounds::RowBounds;
 use crate::requests::Request;
 use crate::sequencer::Refusal;
 

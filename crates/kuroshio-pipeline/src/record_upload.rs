@@ -7,10 +7,10 @@ use bytes::Bytes;
 use itertools::Itertools;
 use kuroshio_proto::transfer::ExportedOutcome;
 use kuroshio_proto::{Bundle, Check, Commit, Key, Mutation, Outcome, RejectionReason, Value, Versionstamp};
+use kuroshio_state::format::request_record::RequestRecord;
+use kuroshio_state::format::row::Row;
 
 use crate::evaluator::{Evaluation, Missing, RowSource};
-use crate::format::request_record::RequestRecord;
-use crate::format::row::Row;
 
 /// The record of an upload, or `None` if it is malformed.
 pub(crate) type UploadedRecord = Option<Box<RequestRecord>>;

@@ -21,17 +21,17 @@ use kuroshio_proto::{
     Bundle, BundleHash, DatabaseId, OrderedSlab, ReplyAddress, RequestId, Unknown, UnknownReason,
     prefetch_later_element,
 };
+use kuroshio_state::format::erasure::{ErasureFilter, ErasureQueue};
+use kuroshio_state::format::recorded_reply::decode_record_sequence;
+use kuroshio_state::format::request_record::{RequestRecord, export_record};
+use kuroshio_state::work::OPERATION_NS;
 use kuroshio_storage::StorageError;
 use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::evaluator::Work;
-use crate::format::erasure::{ErasureFilter, ErasureQueue};
-use crate::format::recorded_reply::decode_record_sequence;
-use crate::format::request_record::{RequestRecord, export_record};
 use crate::gate::{Gate, Waiter, encode_full_queue, encode_unknown};
 use crate::id_hash::localize_hash;
-use crate::work::OPERATION_NS;
 
 /// The copies of one request that wait at the same time.
 const MAX_WAITER_COUNT: usize = 64;

@@ -12,19 +12,19 @@ use kuroshio_proto::{
     Bundle, BundleHash, OperationResult, Outcome, RequestId, Response, Versionstamp, codec,
     prefetch_later_element,
 };
-use smallvec::SmallVec;
-
-use crate::bundle_writes::RowWrite;
-use crate::format::entry::{append_put_header, append_write, measure_put};
-use crate::format::feed_record::{
+use kuroshio_state::format::entry::{append_put_header, append_write, measure_put};
+use kuroshio_state::format::feed_record::{
     PseudoChange, append_event, append_feed_header, measure_event, measure_feed_header,
 };
-use crate::format::layout::{Section, join_suffix};
-use crate::format::recorded_reply::{append_result_keys, measure_original_reply};
-use crate::format::request_record::{
+use kuroshio_state::format::layout::{Section, join_suffix};
+use kuroshio_state::format::recorded_reply::{append_result_keys, measure_original_reply};
+use kuroshio_state::format::request_record::{
     RECORD_OVERHEAD_BYTES, RequestRecord, encode_timed_records, get_bucket_ms, measure_record,
     measure_timed_header, measure_timed_record,
 };
+use kuroshio_state::format::row::RowWrite;
+use smallvec::SmallVec;
+
 use crate::requests::{Request, RequestIndex};
 use crate::sequencer::StampedWork;
 

@@ -10,9 +10,9 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use kuroshio_proto::{DatabaseId, ProtocolVersion, ShardId, UnknownReason};
+use kuroshio_state::format::descriptor::Header;
 
 use crate::context::Context;
-use crate::format::descriptor::Header;
 use crate::gate::encode_unknown;
 
 /// The time without an answer of the catalog from which the leader reports that.

@@ -20,14 +20,14 @@ use std::collections::VecDeque;
 use kuroshio_admission::DiskPriority;
 use kuroshio_proto::limits::MAX_MUTATION_COUNT;
 use kuroshio_proto::{Bundle, DatabaseId, DatabaseSettings, Key, MoveStep, ShardId, Versionstamp};
+use kuroshio_state::format::descriptor::{DatabaseState, Header};
+use kuroshio_state::format::entry::BatchKind;
+use kuroshio_state::format::row_bounds::RowBounds;
 
 use crate::PipelineConfig;
 use crate::context::{Context, derive_epoch_id};
 use crate::disk_share::DiskCharge;
 use crate::evaluator::Work;
-use crate::format::descriptor::{DatabaseState, Header};
-use crate::format::entry::BatchKind;
-use crate::format::row_bounds::RowBounds;
 use crate::gate::{Query, Waiter};
 use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, TrimPlan};
 use crate::quorum_time::BatchTime;

@@ -7,12 +7,12 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use kuroshio_proto::DatabaseId;
-
-use crate::format::descriptor::Descriptor;
-use crate::format::entry::{
+use kuroshio_state::format::descriptor::Descriptor;
+use kuroshio_state::format::entry::{
     BatchKind, DatabasePosition, MAX_BATCH_HEADER_BYTES, append_batch_header, append_entry_header,
 };
-use crate::format::request_record::RequestRecord;
+use kuroshio_state::format::request_record::RequestRecord;
+
 use crate::requests::RequestIndex;
 use crate::resolved_batch::{EncodedWrites, ResolvedBatch};
 

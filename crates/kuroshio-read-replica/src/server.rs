@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use kuroshio_admission::{NodeBudget, Reservation, ResultLimit};
-use kuroshio_pipeline::{CommittedView, DatabaseCopy, ReadProgress, SnapshotRead};
 use kuroshio_proto::{
     Authentication, FeedEvent, FenceSet, Operation, OperationResult, ReadIndex, ReplyAddress, Response,
     ShardReply, ShardRequest, codec,
 };
+use kuroshio_state::{CommittedView, DatabaseCopy, ReadProgress, SnapshotRead};
 
 use crate::history::History;
 use crate::source::{CopyError, check_retryable};

@@ -13,12 +13,12 @@ use futures::future::{BoxFuture, FutureExt, poll_fn};
 use futures::stream::{self, BoxStream, FuturesUnordered, StreamExt};
 use kuroshio_catalog::Incarnation;
 use kuroshio_feed::{FeedHub, FeedId, FeedReader, SharedEvent};
-use kuroshio_pipeline::DatabaseCopy;
 use kuroshio_proto::{
     Consistency, Entry, FeedPosition, FencedRoute, Operation, OperationResult, RangeRead, RangeResult,
     ReadIndex, ReadRequest, RequestClass, RequestError, Response, Route, ShardRequest, Unknown,
 };
 use kuroshio_routing::{CallerMemory, ClusterClient, Submission, create_oneshot_sink, decode_result};
+use kuroshio_state::DatabaseCopy;
 use parking_lot::Mutex;
 
 use crate::history::History;

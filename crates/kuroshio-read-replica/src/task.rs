@@ -10,9 +10,9 @@ use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use kuroshio_admission::NodeBudget;
 use kuroshio_feed::FeedHub;
-use kuroshio_pipeline::DatabaseCopy;
 use kuroshio_proto::{Key, KeyRange, OperationResult, ReplyAddress, Route, ShardId, ShardReply};
 use kuroshio_routing::{ClusterClient, READ_REPORT_INTERVAL_US, ReadReplicaState};
+use kuroshio_state::DatabaseCopy;
 use parking_lot::Mutex;
 
 use crate::registry::{Input, ReadReplicaMetrics};

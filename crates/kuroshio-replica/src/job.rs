@@ -4,8 +4,9 @@ use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use kuroshio_pipeline::{Applier, PipelineJobResult};
+use kuroshio_pipeline::PipelineJobResult;
 use kuroshio_proto::Flow;
+use kuroshio_state::Applier;
 use kuroshio_storage::{Prefetch, StorageError};
 
 use crate::entry_log::{EntryPosition, TermBoundary};

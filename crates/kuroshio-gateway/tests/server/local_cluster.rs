@@ -8,9 +8,10 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use kuroshio_admission::NodeBudget;
-use kuroshio_pipeline::{Applier, Pipeline, PipelineConfig};
+use kuroshio_pipeline::{Pipeline, PipelineConfig};
 use kuroshio_proto::*;
 use kuroshio_routing::{CallerMemory, ClusterClient, Delivery, ResultSink, Submission};
+use kuroshio_state::Applier;
 use kuroshio_storage::{MemoryStore, StateStore, WriteBatch};
 use parking_lot::Mutex;
 

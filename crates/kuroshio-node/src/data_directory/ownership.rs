@@ -8,9 +8,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use kuroshio_catalog::{Catalog, ClusterSpec, Topology};
-use kuroshio_pipeline::{find_written_value, has_tenant_database};
 use kuroshio_proto::{DiskId, Key, NodeId, Route, Value, codec};
 use kuroshio_replica::{EntryContent, Replica, decode_log_entry};
+use kuroshio_state::{find_written_value, has_tenant_database};
 use kuroshio_storage::StoreSnapshot;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;

@@ -14,6 +14,10 @@ use kuroshio_proto::{
     BundleHash, DatabaseSettings, FenceSet, InvalidRequest, Operation, ReadRequest, RequestId, UnknownReason,
     codec,
 };
+use kuroshio_state::format::descriptor::DatabaseState;
+use kuroshio_state::format::erasure::ErasureFilter;
+use kuroshio_state::format::request_record::{RecordLookup, UnreservedOutcome, share_bucket};
+use kuroshio_state::result_meter::encode_result;
 use kuroshio_storage::StorageError;
 use smallvec::smallvec;
 
@@ -23,12 +27,9 @@ use crate::MAX_TIME_LEAD_MS;
 use crate::commit_read::PendingRead;
 use crate::context::Context;
 use crate::evaluator::Work;
-use crate::format::descriptor::DatabaseState;
-use crate::format::erasure::ErasureFilter;
-use crate::format::request_record::{RecordLookup, UnreservedOutcome, share_bucket};
 use crate::gate::{
     HeadRequest, Query, QueryKind, Waiter, encode_database_not_found, encode_diverged_copy,
-    encode_full_queue, encode_load_mismatch, encode_result, encode_unknown,
+    encode_full_queue, encode_load_mismatch, encode_unknown,
 };
 use crate::job::Task;
 use crate::recent_ids::IdStatus;

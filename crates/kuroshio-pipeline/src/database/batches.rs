@@ -13,6 +13,14 @@ use bytes::Bytes;
 use kuroshio_admission::{DiskPriority, release_bytes};
 use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_OUTPUT_BYTES, MAX_RANGE_KEY_COUNT};
 use kuroshio_proto::{Mutation, Outcome, RejectionReason, RequestId, Response, UnknownReason, Versionstamp};
+use kuroshio_state::export::LoggedBatch;
+use kuroshio_state::format::descriptor::{Contents, Descriptor, Header, TimedRecords, select_earliest};
+use kuroshio_state::format::entry::{BatchKind, DatabasePosition, append_write};
+use kuroshio_state::format::layout::Section;
+use kuroshio_state::format::request_record::{RequestRecord, get_charged_bytes};
+use kuroshio_state::format::row_bounds::RowBounds;
+use kuroshio_state::result_meter::encode_result;
+use kuroshio_state::work::{MAX_BUNDLE_WORK_NS, OPERATION_NS, estimate_copy_ns};
 use kuroshio_storage::StorageError;
 
 use super::Database;
@@ -24,13 +32,7 @@ use super::uploads::UploadJob;
 use crate::context::{Context, derive_epoch_id};
 use crate::disk_share::DiskCharge;
 use crate::evaluator::{Access, Evaluation, Missing, ScanWork, Work};
-use crate::export::LoggedBatch;
-use crate::format::descriptor::{Contents, Descriptor, Header, TimedRecords, select_earliest};
-use crate::format::entry::{BatchKind, DatabasePosition, append_write};
-use crate::format::layout::Section;
-use crate::format::request_record::{RequestRecord, get_charged_bytes};
-use crate::format::row_bounds::RowBounds;
-use crate::gate::{Query, encode_request_id_expired, encode_result, encode_unknown};
+use crate::gate::{Query, encode_request_id_expired, encode_unknown};
 use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, ExpiryGrant, Floors, compute_expiry_delay_ms};
 use crate::overlay::Overlay;
 use crate::quorum_time::BatchTime;
@@ -39,7 +41,6 @@ use crate::record_upload::build_upload_evaluation;
 use crate::requests::RequestIndex;
 use crate::resolved_batch::{ResolvedBatch, append_deadline_removal, append_deadline_writes};
 use crate::sequencer::{FinalEffect, GatedOutput, Input, SequencedBatch, StampedWork};
-use crate::work::{MAX_BUNDLE_WORK_NS, OPERATION_NS, estimate_copy_ns};
 use crate::writer::EncodedBatch;
 
 /// While a database has this many grants queued, further range deletions leave their expired keys in the store.

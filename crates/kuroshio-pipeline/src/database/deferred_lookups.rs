@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use kuroshio_admission::{MemoryClaim, MemoryPriority};
 use kuroshio_proto::{NodeId, UnknownReason};
+use kuroshio_state::format::request_record::UnreservedOutcome;
 use kuroshio_storage::StorageError;
 
 use super::Database;
 use crate::context::Context;
-use crate::format::request_record::UnreservedOutcome;
 use crate::gate::{Query, QueryKind, Waiter, encode_unknown};
 use crate::job::Task;
 use crate::requests::RequestIndex;

@@ -4,6 +4,7 @@
 //! batch may wait long for its turn, so the prefetches of all databases share one limit.
 
 use kuroshio_admission::release_bytes;
+use kuroshio_state::work::{RANGE_ROW_NS, estimate_copy_ns};
 use kuroshio_storage::StorageError;
 
 use super::Database;
@@ -11,7 +12,6 @@ use crate::context::Context;
 use crate::evaluator::Missing;
 use crate::fetch::{Fetch, FetchOptions};
 use crate::job::Task;
-use crate::work::{RANGE_ROW_NS, estimate_copy_ns};
 
 /// The memory of one round of fetches of the first unresolved batch. The `n`-th batch gets an `n`-th of it.
 const MAX_ROUND_BYTES: usize = 2 << 20;

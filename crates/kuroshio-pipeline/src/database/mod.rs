@@ -23,6 +23,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use kuroshio_admission::{DiskPriority, Reservation, release_bytes};
 use kuroshio_proto::{DatabaseId, FenceSet, Key};
+use kuroshio_state::format::descriptor::{Descriptor, Header};
+use kuroshio_state::{DatabaseLoad, DatabaseUsage};
 use kuroshio_storage::StorageError;
 
 pub(crate) use self::backlog::ProgressClock;
@@ -37,7 +39,6 @@ use self::tasks::TaskState;
 use self::uploads::UploadJob;
 use crate::context::{Context, PollKey};
 use crate::fetch::Fetch;
-use crate::format::descriptor::{Descriptor, Header};
 use crate::gate::Query;
 use crate::job::Task;
 use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, ExpiryGrant, Floors, MaintenanceScan};
@@ -45,7 +46,6 @@ use crate::overlay::Overlay;
 use crate::recent_ids::RecentIds;
 use crate::requests::{RequestTable, UnfilteredReply};
 use crate::sequencer::{Input, Sequencer};
-use crate::{DatabaseLoad, DatabaseUsage};
 
 /// The memory of an idle database without rows, with the capacity that its queues keep.
 const DATABASE_OVERHEAD_BYTES: usize = 8192;

@@ -18,18 +18,18 @@
 use bytes::Bytes;
 use kuroshio_admission::{DiskPriority, ENTRY_SPACE_FACTOR};
 use kuroshio_proto::{
-    FeedPosition, Forwarding, InvalidRequest, MoveAssignment, MoveChunk, MoveCursor, MoveStatus, MoveStep,
-    Operation, ProtocolVersion, Residence, Response, Route, SEQUENCES_PER_ACCEPTED_LOSS, ShardId,
-    UnknownReason, codec,
+    Forwarding, InvalidRequest, MoveAssignment, MoveChunk, MoveCursor, MoveStatus, MoveStep, Operation,
+    ProtocolVersion, Residence, Response, Route, SEQUENCES_PER_ACCEPTED_LOSS, ShardId, UnknownReason, codec,
 };
+use kuroshio_state::export::{ChunkRead, decode_export_history, validate_chunk};
+use kuroshio_state::format::descriptor::{Contents, DatabaseState, Descriptor, Header};
+use kuroshio_state::format::entry::{BatchKind, DatabasePosition};
+use kuroshio_state::result_meter::encode_result;
 use kuroshio_storage::StorageError;
 
 use super::Database;
 use crate::context::Context;
-use crate::export::{ChunkRead, decode_export_history, validate_chunk};
-use crate::format::descriptor::{Contents, DatabaseState, Descriptor, Header};
-use crate::format::entry::{BatchKind, DatabasePosition};
-use crate::gate::{Query, QueryKind, Waiter, encode_closure, encode_result, encode_unknown};
+use crate::gate::{Query, QueryKind, Waiter, encode_closure, encode_unknown};
 use crate::job::Task;
 use crate::maintenance::Floors;
 use crate::request_cost::estimate_cost_bytes;
@@ -93,87 +93,6 @@ fn has_chunk_space(chunk: &MoveChunk, context: &Context) -> bool {
     credit.permits_write(DiskPriority::Growth, size_bytes)
         && (chunk.writes.len() <= MAX_EMPTY_CHUNK_BYTES
             || credit.get_bytes(DiskPriority::Growth) >= SMALL_MOVE_DISK_MARGIN_BYTES)
-}
-
-impl Header {
-    fn is_exporting(&self, generation: u64) -> bool {
-        self.move_generation == generation && matches!(self.residence, Residence::Exporting { .. })
-    }
-
-    fn has_log_of(&self, generation: u64) -> bool {
-        self.move_generation == generation && self.has_move_log()
-    }
-
-    fn get_import_cursor(&self, generation: u64) -> Option<&MoveCursor> {
-        match &self.residence {
-            Residence::Importing { cursor, .. } if self.move_generation == generation => Some(cursor),
-            _ => None,
-        }
-    }
-
-    fn can_begin_export(&self, generation: u64) -> bool {
-        self.move_generation < generation
-            && self.residence == Residence::Resident
-            && self.state != DatabaseState::Absent
-    }
-
-    /// A sealed source waits for its release, because only its driver knows whether another shard has its commits.
-    fn can_begin_import(&self, generation: u64) -> bool {
-        self.move_generation < generation && self.state != DatabaseState::Active && !self.has_move_log()
-    }
-
-    fn can_reclaim(&self, generation: u64, step: &MoveStep) -> bool {
-        let MoveStep::Reclaim { previous_generation, previous_residence, .. } = step else { return false };
-        (self.move_generation, &self.residence) == (*previous_generation, previous_residence)
-            && self.move_generation < generation
-            && !matches!(self.residence, Residence::Exporting { .. } | Residence::Importing { .. })
-    }
-
-    fn can_yield(&self, generation: u64, last_event: FeedPosition) -> bool {
-        self.is_active()
-            && self.residence == Residence::Resident
-            && self.generation < generation
-            && self.move_generation <= generation
-            && self.conflicting_shard.is_none()
-            && self.get_last_event() == last_event
-    }
-
-    fn can_set_conflict(&self, generation: u64, shard: Option<ShardId>) -> bool {
-        self.state != DatabaseState::Absent
-            && self.get_forwarding().is_none()
-            && self.generation <= generation
-            && self.conflicting_shard != shard
-    }
-
-    /// Performs a `step` that the sequencer orders, if it is possible, and returns the kind of its batch.
-    pub fn apply_export_step(&mut self, generation: u64, step: &MoveStep) -> BatchKind {
-        match (step, &self.residence) {
-            (&MoveStep::BeginExport { target }, _) if self.can_begin_export(generation) => {
-                (self.move_generation, self.residence) = (generation, Residence::Exporting { target });
-            }
-            (MoveStep::Seal, &Residence::Exporting { target }) if self.move_generation == generation => {
-                self.residence = Residence::Sealed { target };
-            }
-            (&MoveStep::Yield { target, last_event }, _) if self.can_yield(generation, last_event) => {
-                (self.move_generation, self.residence) = (generation, Residence::Sealed { target });
-            }
-            (&MoveStep::SetConflict(shard), _) if self.can_set_conflict(generation, shard) => {
-                self.conflicting_shard = shard;
-            }
-            (&MoveStep::Reclaim { min_revision, .. }, Residence::Resident)
-                if self.can_reclaim(generation, step) =>
-            {
-                (self.generation, self.move_generation) = (generation, generation);
-                self.revision = self.revision.max(min_revision);
-            }
-            (MoveStep::Abort, _) if self.is_exporting(generation) => {
-                self.residence = Residence::Resident;
-                return BatchKind::LogRemoval;
-            }
-            _ => {}
-        }
-        BatchKind::Ordinary
-    }
 }
 
 impl Database {

@@ -5,12 +5,12 @@ use kuroshio_admission::{DiskPriority, MemoryPriority};
 use kuroshio_proto::limits::MAX_FAILED_CHECK_BYTES;
 use kuroshio_proto::transfer::{ERASURE_KEY, build_purge_key};
 use kuroshio_proto::{Bundle, DatabaseId, Key, KeyRange, codec};
+use kuroshio_state::format::descriptor::Contents;
+use kuroshio_state::format::purge::{PurgeId, PurgeSet};
 
 use super::{Database, PAUSED_EXPIRY_INTERVAL_MS};
 use crate::context::Context;
 use crate::evaluator::RowSource;
-use crate::format::descriptor::Contents;
-use crate::format::purge::{PurgeId, PurgeSet};
 use crate::maintenance::EXPIRY_BUNDLE_KEY_COUNT;
 use crate::overlay::Overlay;
 use crate::resolved_batch::ResolvedBatch;

@@ -6,24 +6,25 @@
 use bytes::Bytes;
 use kuroshio_admission::Reservation;
 use kuroshio_proto::{ChangesResponse, ReadIndex, RequestId, Response, ShardReply, UnknownReason};
+use kuroshio_state::feed::{FeedRead, Selection, encode_position_refusal, get_first_required_sequence};
+use kuroshio_state::format::descriptor::DatabaseState;
+use kuroshio_state::read::ReadAttempt;
+use kuroshio_state::result_meter::encode_result;
+use kuroshio_state::state_reader::{FeedBounds, can_serve_read};
+use kuroshio_state::work::OPERATION_NS;
 use kuroshio_storage::StorageError;
 
 use super::Database;
 use crate::commit_read::PendingRead;
 use crate::context::{Context, PollKey};
-use crate::feed::{FeedRead, Selection, encode_position_refusal, get_first_required_sequence};
-use crate::format::descriptor::DatabaseState;
 use crate::gate::{
     Query, QueryKind, Waiter, encode_database_not_found, encode_diverged_copy, encode_load_mismatch,
-    encode_request_id_expired, encode_result, encode_unknown,
+    encode_request_id_expired, encode_unknown,
 };
 use crate::job::Task;
-use crate::read::ReadAttempt;
 use crate::requests::WaiterKind;
 use crate::route_confirmation::encode_unconfirmed_route;
 use crate::sequencer::Input;
-use crate::state_reader::{FeedBounds, can_serve_read};
-use crate::work::OPERATION_NS;
 
 /// The size of in-memory feed records whose decoding costs as much as one point read.
 const FEED_BYTES_PER_READ: usize = 1024;
@@ -279,7 +280,10 @@ impl Database {
             export.filter = self.build_erasure_filter();
             let requests = indexes.clone().flat_map(|index| &batches[index].requests);
             let requests = requests.inspect(|_| context.work.charge_work(OPERATION_NS));
-            export.add_unapplied_requests(requests.map(|&index| &self.requests[index]));
+            let requests = requests.map(|&index| &self.requests[index]);
+            export.add_unapplied_records(
+                requests.filter_map(|request| Some((request.id.clone(), request.record.clone()?))),
+            );
         }
         read.unapplied_records = indexes
             .map(|index| batches[index].feed_record.clone())

@@ -10,14 +10,14 @@ use std::sync::Arc;
 
 use kuroshio_admission::{DequeueDecision, DiskPriority, FairQueue, ItemLimits, TARGET_DELAY_US};
 use kuroshio_proto::UnknownReason;
+use kuroshio_state::read::{CaptureCost, CapturedRead, ReadAttempt, ReadOutput, estimate_capture_ns};
+use kuroshio_state::work::OPERATION_NS;
 use kuroshio_storage::StorageError;
 
 use super::Database;
 use crate::context::Context;
 use crate::gate::{Query, QueryKind, encode_unknown};
 use crate::job::Task;
-use crate::read::{CaptureCost, CapturedRead, ReadAttempt, ReadOutput, estimate_capture_ns};
-use crate::work::OPERATION_NS;
 
 /// The slices of unapplied writes that reads pass in total before the apply becomes urgent. Each read of a queue's head
 /// passes every unapplied pop, in the overlay and again in the store, which soon costs more than an early apply.

@@ -8,12 +8,12 @@ use kuroshio_proto::rank_tree::{
     DamagedSet, MAX_ROW_BYTES, Position, RankTree, build_member_key, estimate_entry_bytes,
 };
 use kuroshio_proto::{Key, Member, Mutation, ScoreMode, Value};
+use kuroshio_state::format::row::Row;
+use kuroshio_state::work::{OPERATION_NS, WorkMeter, estimate_copy_ns};
 
 use crate::evaluator::{RowSource, Work, compute_score};
-use crate::format::row::Row;
 use crate::overlay::Overlay;
 use crate::sequencer::StampedWork;
-use crate::work::{OPERATION_NS, WorkMeter, estimate_copy_ns};
 
 /// With the branches in memory, a batch fetches in 2 rounds.
 const MAX_ROUND_COUNT: usize = 12;

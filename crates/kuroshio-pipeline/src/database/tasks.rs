@@ -7,15 +7,15 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use itertools::izip;
 use kuroshio_proto::UnknownReason;
+use kuroshio_state::format::layout::StoreView;
+use kuroshio_state::inline_snapshot::InlineSnapshot;
+use kuroshio_state::work::estimate_copy_ns;
 use kuroshio_storage::{ReadError, ReadMode, StorageError, StoreSnapshot};
 
 use super::Database;
 use crate::context::Context;
-use crate::format::layout::StoreView;
 use crate::gate::{Waiter, encode_unknown};
-use crate::inline_snapshot::InlineSnapshot;
 use crate::job::{PipelineJob, Task};
-use crate::work::estimate_copy_ns;
 
 /// The inline store reads of one turn, in units of `job_read_count`. Further reads become jobs.
 const TURN_INLINE_TASK_COUNT: usize = 2;

@@ -6,13 +6,14 @@
 
 use bytes::Bytes;
 use kuroshio_proto::{DatabaseId, FenceSet, Response, UnknownReason, codec};
+use kuroshio_state::format::entry::{DatabasePosition, append_write};
+use kuroshio_state::format::layout::{KeySpace, Section, StoreView};
+use kuroshio_state::result_meter::encode_result;
 use kuroshio_storage::{ReadError, StorageError};
 
 use super::Database;
 use crate::context::Context;
-use crate::format::entry::{DatabasePosition, append_write};
-use crate::format::layout::{KeySpace, Section, StoreView};
-use crate::gate::{Query, encode_result, encode_unknown};
+use crate::gate::{Query, encode_unknown};
 use crate::maintenance::Floors;
 use crate::resolved_batch::ResolvedBatch;
 use crate::sequencer::FinalEffect;

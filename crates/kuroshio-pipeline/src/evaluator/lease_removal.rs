@@ -11,11 +11,11 @@ use kuroshio_proto::limits::{
     MAX_BOUND_BYTES, MAX_KEY_BYTES, MAX_POP_COUNT, MAX_PURGE_BYTES, MAX_PURGE_COUNT,
 };
 use kuroshio_proto::{Bundle, Key, KeyRange, ProtocolVersion, RejectionReason, iter_part_offsets, key};
+use kuroshio_state::format::lease_key::{CLAIM_PART, matches_queue_key, parse_lease_depth};
+use kuroshio_state::format::row::Row;
+use kuroshio_state::work::OPERATION_NS;
 
-use super::claim::{CLAIM_PART, parse_lease_depth};
-use super::{Abort, Missing, RowSource, Transaction, matches_queue_key};
-use crate::format::row::Row;
-use crate::work::OPERATION_NS;
+use super::{Abort, Missing, RowSource, Transaction};
 
 /// The leases of covered queues that a bundle deletes. Further ones are purged.
 const MAX_DELETED_COUNT: usize = MAX_POP_COUNT as usize;

@@ -12,11 +12,11 @@ use kuroshio_proto::{
     JsonText, Key, PatchAction, PatchOperation, RejectionReason, Value, add_json_numbers,
     are_json_numbers_ordered,
 };
+use kuroshio_state::work::OPERATION_NS;
 
 use self::document::Node;
 use self::scanner::{Scanner, measure_depth};
 use super::{Abort, RowSource, Transaction};
-use crate::work::OPERATION_NS;
 
 /// The work of parsing and formatting one byte of a document or an operation.
 const BYTE_WORK_NS: u64 = 8;

@@ -1,10 +1,10 @@
 //! Evaluates `Mutation::PurgeRange` within its bundle. It removes no stored row: the purge begins once the bundle has committed.
 
 use kuroshio_proto::KeyRange;
+use kuroshio_state::format::row::Row;
+use kuroshio_state::work::OPERATION_NS;
 
 use super::{Abort, RowSource, Transaction};
-use crate::format::row::Row;
-use crate::work::OPERATION_NS;
 
 impl<S: RowSource> Transaction<'_, S> {
     pub(super) fn purge_range(&mut self, range: &KeyRange) -> Result<(), Abort> {

@@ -4,9 +4,9 @@ use kuroshio_proto::rank_tree::{
     DamagedSet, MAX_ROW_BYTES, Position, RankTree, build_member_key, build_root_key,
 };
 use kuroshio_proto::{Key, Member, RejectionReason, ScoreMode};
+use kuroshio_state::work::{OPERATION_NS, estimate_copy_ns};
 
 use super::{Abort, RowSource, Transaction};
-use crate::work::{OPERATION_NS, estimate_copy_ns};
 
 impl From<DamagedSet> for Abort {
     fn from(_: DamagedSet) -> Self {

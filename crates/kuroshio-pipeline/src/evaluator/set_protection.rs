@@ -10,9 +10,10 @@ use kuroshio_proto::rank_tree::{
     DamagedSet, build_root_key, build_row_ranges, list_bound_prefixes, list_key_prefixes,
 };
 use kuroshio_proto::{Key, KeyRange};
+use kuroshio_state::format::lease_key::parse_lease_end_ms;
+use kuroshio_state::work::OPERATION_NS;
 
-use super::{Abort, RowSource, Transaction, parse_lease_end_ms};
-use crate::work::OPERATION_NS;
+use super::{Abort, RowSource, Transaction};
 
 /// The effects of one bundle on ranked sets, by their prefixes.
 #[derive(Default)]

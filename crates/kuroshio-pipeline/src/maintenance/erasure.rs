@@ -3,15 +3,15 @@
 use std::ops::ControlFlow::{Break, Continue};
 
 use kuroshio_proto::Key;
+use kuroshio_state::format::entry::append_write;
+use kuroshio_state::format::erasure::{ErasureFilter, Sweep, SweepCursor};
+use kuroshio_state::format::layout::{Section, StoreView};
+use kuroshio_state::format::request_record::{
+    RequestRecord, decode_first_sequence, decode_permanent_record, erase_timed_records,
+};
 use kuroshio_storage::{Direction, ReadError};
 
 use super::MaintenanceScan;
-use crate::format::entry::append_write;
-use crate::format::erasure::{ErasureFilter, Sweep, SweepCursor};
-use crate::format::layout::{Section, StoreView};
-use crate::format::request_record::{
-    RequestRecord, decode_first_sequence, decode_permanent_record, erase_timed_records,
-};
 
 /// The cost that a run may spend for each row that a purge could remove: 1 MB per run, and 50 MB/s per shard.
 const COST_BYTES_PER_ROW: usize = 1024;

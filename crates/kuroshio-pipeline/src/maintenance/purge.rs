@@ -3,13 +3,13 @@
 use std::ops::ControlFlow::{Break, Continue};
 
 use kuroshio_proto::{Key, KeyRange};
+use kuroshio_state::format::entry::append_write;
+use kuroshio_state::format::layout::{Section, StoreView};
+use kuroshio_state::format::purge::{Purge, PurgeId, PurgeProgress};
+use kuroshio_state::format::row::Row;
 use kuroshio_storage::{Direction, ReadError};
 
 use super::MaintenanceScan;
-use crate::format::entry::append_write;
-use crate::format::layout::{Section, StoreView};
-use crate::format::purge::{Purge, PurgeId, PurgeProgress};
-use crate::format::row::Row;
 
 /// A row counts as one more for each multiple of this size.
 const BYTES_PER_ROW: usize = 2048;

@@ -3,9 +3,10 @@
 use kuroshio_proto::{
     BackupPass, DatabaseHead, DatabaseId, ProtocolVersion, REVISIONS_PER_INCARNATION, Response, UnknownReason,
 };
+use kuroshio_state::result_meter::encode_result;
 
 use super::Pipeline;
-use crate::gate::{HeadRequest, Waiter, encode_closure, encode_result, encode_unknown};
+use crate::gate::{HeadRequest, Waiter, encode_closure, encode_unknown};
 
 /// A request that has passed its read barrier.
 pub(super) struct HeadQuery {

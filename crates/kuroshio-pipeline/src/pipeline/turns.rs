@@ -14,10 +14,10 @@
 use std::collections::VecDeque;
 
 use kuroshio_proto::DatabaseId;
+use kuroshio_state::work::WorkMeter;
 use kuroshio_storage::StorageError;
 
 use super::Pipeline;
-use crate::work::WorkMeter;
 
 /// The slices of a turn after which a queue starts no further visit.
 const QUEUE_SLICE_COUNT: u64 = 4;

@@ -3,9 +3,9 @@
 use kuroshio_admission::DiskPriority;
 use kuroshio_proto::SpaceEffect;
 use kuroshio_proto::limits::MAX_OUTPUT_BYTES;
+use kuroshio_state::format::row_bounds::RowBounds;
 
 use crate::disk_share::DiskCharge;
-use crate::format::row_bounds::RowBounds;
 use crate::record_limit::RecordUsage;
 use crate::requests::Request;
 

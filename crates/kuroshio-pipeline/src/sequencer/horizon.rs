@@ -3,7 +3,7 @@
 use kuroshio_proto::{DatabaseId, RequestId};
 
 use super::Sequencer;
-use crate::maintenance::compute_trim_margin_ms;
+use kuroshio_state::maintenance_times::compute_trim_margin_ms;
 
 impl Sequencer {
     pub(super) fn raise_horizon(&mut self, horizon_ms: u64) {

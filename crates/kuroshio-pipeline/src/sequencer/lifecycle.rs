@@ -4,12 +4,12 @@ use kuroshio_proto::transfer::LoadEnd;
 use kuroshio_proto::{
     DatabaseId, DatabaseSettings, LastDeletion, MoveStep, REVISIONS_PER_INCARNATION, is_first_revision,
 };
+use kuroshio_state::format::descriptor::{DatabaseState, Header};
+use kuroshio_state::format::entry::BatchKind;
 
 use super::{Cut, CutStep, FinalEffect, GatedOutput, Input, SequencedBatch, Sequencer};
 use crate::context::derive_epoch_id;
 use crate::evaluator::Work;
-use crate::format::descriptor::{DatabaseState, Header};
-use crate::format::entry::BatchKind;
 use crate::gate::Query;
 use crate::quorum_time::BatchTime;
 

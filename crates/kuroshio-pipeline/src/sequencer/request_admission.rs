@@ -3,10 +3,10 @@
 use kuroshio_admission::DiskPriority;
 use kuroshio_proto::limits::{MAX_PURGE_BYTES, MAX_PURGE_COUNT};
 use kuroshio_proto::{Bundle, Check, DatabaseId, Expiry};
+use kuroshio_state::format::descriptor::select_earliest;
+use kuroshio_state::format::row_bounds::RowBounds;
 
 use super::{Cut, CutStep, GatedOutput, Input, Refusal, Sequencer, disk_admission};
-use crate::format::descriptor::select_earliest;
-use crate::format::row_bounds::RowBounds;
 use crate::record_limit::{RecordUsage, compute_max_record_bytes, compute_max_row_bytes};
 use crate::requests::RequestIndex;
 

@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use kuroshio_proto::*;
+use kuroshio_state::format::layout::{KeySpace, Section, StoreView};
 use kuroshio_storage::{ReadMode, StateStore};
 
 use super::host::{Host, SHARD};
 use super::scenarios::{DATABASE, build_add, build_changes, get_unknown_reason, start_host};
 use crate::PipelineConfig;
-use crate::format::layout::{KeySpace, Section, StoreView};
 
 const GAP: u64 = 1 << 32;
 const NEW_DATABASE: DatabaseId = DatabaseId(DATABASE.0 + 100);

@@ -2,11 +2,12 @@
 
 use bytes::Bytes;
 use kuroshio_proto::*;
+use kuroshio_state::{CommittedView, ReadProgress, SnapshotRead};
 use kuroshio_storage::{StateStore, Table};
 
 use super::host::{Host, SHARD};
 use super::scenarios::{DATABASE, start_host};
-use crate::{CommittedView, PipelineConfig, ReadProgress, SnapshotRead};
+use crate::PipelineConfig;
 
 const BACKLOG_ROW_COUNT: u64 = 50_000;
 const MAX_TURN_ROW_COUNT: u64 = 8192;

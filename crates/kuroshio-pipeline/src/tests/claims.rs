@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use kuroshio_proto::limits::{CLAIM_KEY_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use kuroshio_proto::*;
+use kuroshio_state::format::lease_key::parse_lease_end_ms;
 
 use super::host::Host;
 use super::scenarios::{DATABASE, build_add, build_pop, build_set, start_host};
 use crate::PipelineConfig;
-use crate::evaluator::parse_lease_end_ms;
 
 const LEASE_MS: u64 = 1000;
 

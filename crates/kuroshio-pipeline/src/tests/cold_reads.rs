@@ -1,13 +1,13 @@
 //! The jobs of a database whose rows are not cached.
 
 use kuroshio_proto::*;
+use kuroshio_state::format::layout::{KeySpace, StoreView};
 use kuroshio_storage::{ReadMode, StateStore};
 
 use super::host::{Host, SHARD};
 use super::scenarios::{DATABASE, start_host};
 use crate::evaluator::{Missing, RangeAccess};
 use crate::fetch::{Fetch, FetchOptions};
-use crate::format::layout::{KeySpace, StoreView};
 use crate::job::Task;
 
 /// Returns the number of jobs for `read_count` reads of one key each in one turn.

@@ -2,19 +2,20 @@
 
 use bytes::Bytes;
 use kuroshio_proto::{DatabaseSettings, Expiry, Key, Mutation, Operation, RequestId, Value, key};
+use kuroshio_state::Applier;
+use kuroshio_state::feed::{FeedRead, Selection};
+use kuroshio_state::format::descriptor::Descriptor;
+use kuroshio_state::format::layout::{KeySpace, StoreView};
+use kuroshio_state::format::request_record::find_records;
+use kuroshio_state::format::row::Row;
 use kuroshio_storage::{MemoryStore, ReadMode, StateStore, Table, WriteBatch};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
 use super::host::{Host, SHARD, START_MS};
 use super::scenarios::{DATABASE, start_host};
-use crate::feed::{FeedRead, Selection};
-use crate::format::descriptor::Descriptor;
-use crate::format::layout::{KeySpace, StoreView};
-use crate::format::request_record::find_records;
-use crate::format::row::Row;
+use crate::PipelineConfig;
 use crate::maintenance::{MaintenanceScan, ScheduleScan};
-use crate::{Applier, PipelineConfig};
 
 /// Replacements of single bytes, and the length to truncate to.
 type Damage = (Vec<(Index, u8)>, Option<Index>);

@@ -1,15 +1,16 @@
 //! What an erasure removes, when it does so, and what its sweep costs.
 
 use kuroshio_proto::*;
+use kuroshio_state::format::erasure::{ErasureFilter, ErasureQueue};
+use kuroshio_state::format::recorded_reply::find_result;
+use kuroshio_state::list_request_sizes;
 use kuroshio_storage::{StateStore, Table};
 
 use super::full_disk::{NO_POP_BYTES, NO_REQUEST_BYTES};
 use super::host::{Host, SHARD};
 use super::purges::fetch_status;
 use super::scenarios::{DATABASE, start_host};
-use crate::format::erasure::{ErasureFilter, ErasureQueue};
-use crate::format::recorded_reply::find_result;
-use crate::{PipelineConfig, list_request_sizes};
+use crate::PipelineConfig;
 
 const SECRET: &str = "private document";
 

@@ -10,11 +10,12 @@ use kuroshio_proto::{
     DatabaseId, FencedRoute, NodeId, Now, Operation, OperationResult, ReplyAddress, Route, ShardId,
     ShardReply, codec,
 };
+use kuroshio_state::Applier;
 use kuroshio_storage::{Direction, MemoryStore, ReadMode, StateStore, Table, WriteBatch};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use crate::{Applier, Pipeline, PipelineConfig, PipelineJob, PipelineJobResult};
+use crate::{Pipeline, PipelineConfig, PipelineJob, PipelineJobResult};
 
 pub const SHARD: ShardId = ShardId(7);
 pub const START_MS: u64 = 1_800_000_000_000;

@@ -2,14 +2,14 @@
 
 use bytes::Bytes;
 use kuroshio_proto::*;
+use kuroshio_state::format::layout::{KeySpace, Section};
+use kuroshio_state::format::request_record::{RequestRecord, encode_timed_records, purge_outcomes};
+use kuroshio_state::history_writes::HistoryWrites;
 use kuroshio_storage::{WriteBatch, WriteOperation};
 
 use super::host::{Host, build_route};
 use super::scenarios::{DATABASE, build_add, get_unknown_reason, start_host};
 use crate::PipelineConfig;
-use crate::format::layout::{KeySpace, Section};
-use crate::format::request_record::{RequestRecord, encode_timed_records, purge_outcomes};
-use crate::history_writes::HistoryWrites;
 
 const IMPORTED_DATABASE: DatabaseId = DatabaseId(DATABASE.0 + 100);
 const BEGIN_IMPORT: MoveStep = MoveStep::BeginImport { source: ShardId(99), source_generation: 0 };

@@ -5,14 +5,14 @@ use kuroshio_proto::{
     Bundle, Check, DatabaseSettings, Operation, OperationResult, REVISIONS_PER_INCARNATION, RangeRead,
     ReadRequest, RequestId, Response, UnknownReason, codec, key,
 };
+use kuroshio_state::format::descriptor::Descriptor;
+use kuroshio_state::format::layout::{KeySpace, Section};
+use kuroshio_state::format::request_record::RequestRecord;
 use kuroshio_storage::{StateStore, WriteBatch};
 
 use super::host::{Host, SHARD};
 use super::scenarios::{DATABASE, build_add, get_unknown_reason, start_host};
 use crate::PipelineConfig;
-use crate::format::descriptor::Descriptor;
-use crate::format::layout::{KeySpace, Section};
-use crate::format::request_record::RequestRecord;
 
 /// The Unix time in microseconds at which `08ba9a9b` started a restore, and a source's number that the first release exceeded.
 const INITIAL_SEQUENCE: u64 = 1_700_000_000_000_000;

@@ -1,9 +1,10 @@
 //! The request counts and sizes from which the placement controller balances shards.
 
 use kuroshio_proto::{DatabaseSettings, Mutation, Operation, Value, key};
+use kuroshio_state::DatabaseLoad;
 
 use super::scenarios::{DATABASE, start_host};
-use crate::{DatabaseLoad, PipelineConfig};
+use crate::PipelineConfig;
 
 #[test]
 fn new_leader_reports_the_sizes_of_databases_without_requests() {

@@ -34,6 +34,8 @@ mod ranked_sets;
 mod record_limits;
 mod record_uploads;
 mod refusals;
+mod result_memory;
 pub(crate) mod scenarios;
 mod set_protection;
 mod token_fences;
+mod unapplied_entries;

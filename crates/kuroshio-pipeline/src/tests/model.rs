@@ -14,6 +14,12 @@ use std::task::Poll;
 use bytes::Bytes;
 use kuroshio_admission::{NodeBudget, ResultLimit};
 use kuroshio_proto::*;
+use kuroshio_state::format::descriptor::Descriptor;
+use kuroshio_state::format::entry::{BatchRecord, decode_entry};
+use kuroshio_state::format::feed_record::FeedRecordReader;
+use kuroshio_state::format::layout::Section;
+use kuroshio_state::format::row::Row;
+use kuroshio_state::{CommittedView, ReadProgress, SnapshotRead, UnappliedIndex};
 use kuroshio_storage::{MemoryStore, MemoryStoreOptions, ScanLimits, StateStore, StoreSnapshot, Table};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -22,12 +28,7 @@ use super::generator::Generator;
 use super::host::{Host, Record, Replica, SHARD, START_MS};
 use super::oracle::{State, compute_size_bytes, defer_deadlines, execute_within_quota};
 use super::scenarios::get_unknown_reason;
-use crate::format::descriptor::Descriptor;
-use crate::format::entry::{BatchRecord, decode_entry};
-use crate::format::feed_record::FeedRecordReader;
-use crate::format::layout::Section;
-use crate::format::row::Row;
-use crate::{CommittedView, PipelineConfig, ReadProgress, SnapshotRead, UnappliedIndex};
+use crate::PipelineConfig;
 
 const STEP_COUNT: u64 = 1500;
 
@@ -451,13 +452,13 @@ impl Model {
         let mut owners = BTreeMap::new();
         let mut feed_record = None;
         let mut add_owner = |id, (hash, reply): (Option<BundleHash>, &[u8])| {
-            let result = crate::format::recorded_reply::find_result(reply).unwrap();
+            let result = kuroshio_state::format::recorded_reply::find_result(reply).unwrap();
             let Ok(Response::Outcome(outcome)) = codec::decode::<OperationResult>(result).unwrap() else {
                 panic!("the record of {id} is not an outcome")
             };
             owners.insert(outcome.get_sequence(), (id, hash, outcome, reply.len()));
         };
-        for write in crate::format::entry::iter_writes(batch.writes) {
+        for write in kuroshio_state::format::entry::iter_writes(batch.writes) {
             match write.unwrap() {
                 (Section::Feed, _, Some(record)) => feed_record = Some(record),
                 (Section::PermanentRequests, id, Some(record)) => {

@@ -1,14 +1,14 @@
 //! The limits on request records, and the return of their space.
 
 use kuroshio_proto::*;
+use kuroshio_state::format::descriptor::Descriptor;
+use kuroshio_state::format::layout::Section;
+use kuroshio_state::format::legacy_descriptor::encode_version_1;
 use kuroshio_storage::{StateStore, Table, WriteBatch};
 
 use super::host::Host;
 use super::scenarios::{DATABASE, build_add, build_pop, get_unknown_reason, start_host};
 use crate::PipelineConfig;
-use crate::format::descriptor::Descriptor;
-use crate::format::layout::Section;
-use crate::format::legacy_descriptor::encode_version_1;
 
 const VALUE_BYTES: u64 = 64 << 10;
 const MAX_RECORD_BYTES: u64 = VALUE_BYTES + 200;

@@ -4,11 +4,12 @@ use bytes::Bytes;
 use kuroshio_admission::NodeBudget;
 use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_RANGE_KEY_COUNT};
 use kuroshio_proto::*;
+use kuroshio_state::Applier;
 use kuroshio_storage::{MemoryStore, StateStore, StorageError, Table, WriteBatch};
 
 use super::full_disk::{AVAILABLE_BYTES, NO_GROWTH_BYTES};
 use super::host::{Host, SHARD, START_MS};
-use crate::{Applier, PipelineConfig};
+use crate::PipelineConfig;
 
 pub const DATABASE: DatabaseId = DatabaseId::FIRST_TENANT;
 pub const OTHER_DATABASE: DatabaseId = DatabaseId(DATABASE.0 + 1);
@@ -416,7 +417,7 @@ fn feed_is_trimmed_at_its_retention_without_taking_a_number() {
 
 pub fn list_feed_records(host: &Host) -> Vec<(Vec<u8>, Vec<u8>)> {
     let mut records = host.replica.list_records(Table::History);
-    records.retain(|(key, _)| key[12] == crate::format::layout::Section::Feed as u8);
+    records.retain(|(key, _)| key[12] == kuroshio_state::format::layout::Section::Feed as u8);
     records
 }
 

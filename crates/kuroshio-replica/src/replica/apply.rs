@@ -3,7 +3,8 @@
 //! Entries are applied in coalesced runs, by one job at a time, with the applied position in the same write. A run
 //! that shares a core with the event loop sets the p99 of commits, so the host is told which ones may yield to that loop.
 
-use kuroshio_pipeline::{Applier, Pipeline};
+use kuroshio_pipeline::Pipeline;
+use kuroshio_state::Applier;
 use kuroshio_storage::WriteBatch;
 
 use crate::Replica;

@@ -9,10 +9,10 @@ use std::mem::take;
 use std::task::Poll;
 
 use kuroshio_admission::ResultLimit;
-use kuroshio_pipeline::{CommittedView, ReadProgress, SnapshotRead};
 use kuroshio_proto::{
     Authentication, DatabaseId, Flow, Operation, ReplyAddress, RequestClass, Route, ShardReply, ShardRequest,
 };
+use kuroshio_state::{CommittedView, ReadProgress, SnapshotRead};
 use kuroshio_storage::StorageError;
 
 use super::read_index::{Confirmation, ReadIndexQueue};

@@ -2,7 +2,7 @@
 //!
 //! Heartbeats are answered without an fsync: the reply asserts only that this replica has not entered a later term.
 
-use kuroshio_pipeline::measure_stored_databases;
+use kuroshio_state::measure_stored_databases;
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 

@@ -1,7 +1,8 @@
 //! What a replica reports to its host.
 
-use kuroshio_pipeline::{DatabaseLoad, PipelineMetrics};
+use kuroshio_pipeline::PipelineMetrics;
 use kuroshio_proto::{EntryPosition, NodeId};
+use kuroshio_state::DatabaseLoad;
 use raft::StateRole;
 
 use crate::leader::Leader;

@@ -1,7 +1,7 @@
 //! Keeps an [`UnappliedIndex`] of the entries between the applied and the commit index, while a follower has reads.
 
-use kuroshio_pipeline::UnappliedIndex;
 use kuroshio_proto::DatabaseId;
+use kuroshio_state::UnappliedIndex;
 use kuroshio_storage::StorageError;
 
 use crate::context::Context;

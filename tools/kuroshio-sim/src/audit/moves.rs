@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kuroshio_pipeline::{DatabaseDigest, compute_database_digest};
 use kuroshio_proto::{DatabaseId, MoveCursor, MoveStatus, Residence, Route, ShardId};
+use kuroshio_state::{DatabaseDigest, compute_database_digest};
 use kuroshio_storage::StoreSnapshot;
 
 use crate::RarePath;

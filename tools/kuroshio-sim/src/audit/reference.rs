@@ -7,12 +7,12 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use kuroshio_admission::NodeBudget;
-use kuroshio_pipeline::{Applier, CommittedView, ReadProgress, SnapshotRead};
 use kuroshio_proto::{
     Consistency, DatabaseId, EntryPosition, NodeId, ReadRequest, Response, ShardId, ShardReply,
 };
 use kuroshio_replica::put_term_gap;
 use kuroshio_routing::decode_result;
+use kuroshio_state::{Applier, CommittedView, ReadProgress, SnapshotRead};
 use kuroshio_storage::{
     Direction, MemoryStore, ReadMode, StateStore, StorageError, StoreSnapshot, Table, WriteBatch,
     WriteOperation,

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use kuroshio_pipeline::{list_move_statuses, list_request_sizes, list_written_deadlines};
 use kuroshio_proto::{DatabaseId, EntryPosition, NodeId, OperationResult, Response, Route, ShardId};
 use kuroshio_replica::{EntryContent, decode_log_entry};
+use kuroshio_state::{list_move_statuses, list_request_sizes, list_written_deadlines};
 use kuroshio_storage::{StateStore, StoreSnapshot};
 
 use super::moves::MoveBatch;

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use kuroshio_admission::DiskBudget;
 use kuroshio_catalog::{ControlStorage, MemoryControlStorage};
 use kuroshio_core::NodeWatermarks;
-use kuroshio_pipeline::decode_history_time_ms;
 use kuroshio_proto::DiskId;
+use kuroshio_state::decode_history_time_ms;
 use kuroshio_storage::{
     FileSystemImage, HistoryOptions, MemoryFileSystem, MemoryStore, MemoryStoreImage, MemoryStoreOptions,
     ScanLimits, SegmentedStore, StorageError,
