@@ -19,8 +19,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [One token's distant pollers can take all of a node's fetches for read-ahead](open/distant-pollers-exhaust-fetch-count.md)
 - [A string id from a backup of `08ba9a9b` or earlier does not return its outcome after a restore](open/earlier-backup-lacks-outcomes.md)
 - [Deno before 2.7.14 can send the token of a loopback URL to `HTTP_PROXY`](open/earlier-deno-proxies-loopback-token.md)
-- [Through a gateway of `3fea47d4`, `restore --keep-tokens` can rebind another tenant's imported token after a loss of the catalog](open/earlier-gateway-rebinds-imported-token.md)
-- [A leader on `3fea47d4` with a truncated log admits a node that returns with lost commits](open/earlier-leader-admits-returned-node.md)
 - [An erasure by `3fea47d4` drops a pop's destination, so a later erasure leaves the entry](open/earlier-leader-drops-pop-destination.md)
 - [Copies and backups that earlier releases made of their own restores have wrong request records](open/earlier-releases-leave-wrong-records.md)
 - [A cluster that an earlier release configured with a round-trip time of 2,000 ms or more can fail to create and move databases](open/earlier-rtt-stops-catalog.md)
@@ -39,14 +37,12 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [After an interrupted restore, a plain HTTP retry of a string id gets `incarnation_required`](open/interrupted-restore-requires-incarnation.md)
 - [A failed watch ends a Node.js process that uses `@deno/kv` 0.14.2](open/kv-watch-ends-client-process.md)
 - [Some of Deno's write errors lack their cause](open/kv-write-error-lacks-cause.md)
-- [Until `cluster finalize`, a Deno KV write under a string id can apply in two databases](open/kv-write-follows-recreation-until-finalize.md)
 - [A large SDK call can take 20 s to leave a slow gateway](open/large-call-stays-on-slow-gateway.md)
 - [Outcomes of several MB under string ids take a small node beyond `memory_mib`](open/large-outcomes-fill-state-store.md)
 - [Large results beside a bulk load take a small node beyond `memory_mib`](open/large-results-exceed-memory.md)
 - [A late write can take back the last times of a killed, idle follower](open/late-write-voids-idle-follower-time.md)
 - [The gateway on the leader's node gets about twice the commits of another](open/leader-gateway-gets-more-commits.md)
 - [A leader stays on a node that was slow from the start of its leadership, or while most nodes are slow](open/leader-stays-on-slow-node.md)
-- [Before the finalization, voters without a leader yield to an override](open/leaderless-voters-yield-before-finalization.md)
 - [Requests can stay on a path with 40% loss for over 3 s](open/lossy-path-is-left-late.md)
 - [With a lost catalog, `backup --all` fails and `db list` only retries](open/lost-catalog-fails-backup-all.md)
 - [A lost versionstamp passes a check once in 65,535 times](open/lost-versionstamp-passes-check.md)
@@ -55,20 +51,16 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A burst of batched or HTTP/2 calls beyond a gateway's memory share is refused to clients without an SDK](open/multiplexed-burst-is-refused.md)
 - [A burst at the start of an outage gets the same token's large requests refused](open/outage-burst-refuses-large-requests.md)
 - [After pauses of its leader, a shard that spans regions needs over a second for a failover](open/pauses-delay-failover.md)
-- [Until `cluster finalize`, two shards can forward a lost database to each other](open/pointer-cycle-lasts-until-finalize.md)
-- [Until `cluster finalize`, a purge and an erasure leave the claimed entries of their range](open/purge-leaves-claimed-entries-until-finalize.md)
 - [Concurrent `delete_range` bundles over long keys sometimes exceed `memory_mib`](open/range-deletes-still-exceed-memory.md)
 - [A member whose row an earlier release removed still counts in the ranks below it](open/removed-member-counts-in-ranks.md)
 - [After a loss that no watermark shows, a returning node can delete the last copy of commits](open/replaced-node-deletes-unnoticed-loss.md)
 - [A shard waits for an operator if one of its two voters restarts while the other returns with an empty disk](open/restart-beside-empty-disk-stops-shard.md)
 - [A client of one node's address gets errors during a rolling restart](open/restart-refuses-direct-client.md)
 - [After a restart of all nodes, `status` reports detours to their own regions](open/restart-reports-local-detours.md)
-- [Until `cluster finalize`, one of two voters that crashes waits for a learner beyond a cut link](open/restart-waits-for-cut-learner-until-finalize.md)
 - [After a restore, an earlier UUIDv7 gets `request_id_expired` within its retention](open/restore-expires-earlier-uuids.md)
 - [A restore starts below a source whose skip it cannot see](open/restore-starts-below-unseen-skip.md)
 - [An id can repeat after the catalog has lost commits](open/resumed-catalog-repeats-ids.md)
 - [The names of a retired region's databases cannot be used again](open/retired-region-blocks-names.md)
-- [Before the finalization, the retirement of a move's source loses the database](open/retired-source-loses-target-before-finalization.md)
 - [`restore --keep-tokens` in a new cluster revives a token that was revoked after the backup's end](open/revocation-after-backup-is-lost.md)
 - [A saturated gateway can take over a second to refuse a commit](open/saturated-gateway-refuses-late.md)
 - [A saturated node or a large deletion delays the node's other databases](open/saturated-node-delays-other-databases.md)
@@ -84,7 +76,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A sudden load on one database is refused until its read replicas have loaded](open/sudden-reads-are-refused.md)
 - [A reply can take longer than 10 s during a large transfer between nodes](open/transfer-outlasts-request-timeout.md)
 - [A remote commit with `ttl_ms` takes three round trips on a region-survivable database](open/ttl-commit-takes-three-round-trips.md)
-- [An isolated node on an image from before `cluster finalize` gives a retired admin token its status and metrics](open/unfinalized-image-serves-status.md)
 - [`kuroshio verify` can pass a key part in its JSON form to the TypeScript SDK](open/verify-passes-json-key-part-to-sdk.md)
 
 ## Fixed
@@ -205,6 +196,8 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [On a limited link the leader sent each large entry many times](fixed/duplicate-appends-stall-shard.md)
 - [A gateway repeated a feed poll while its page was in transit](fixed/duplicate-results-stall-remote-feed.md)
 - [After a confirmation, the command line of `08ba9a9b` could not rotate the admin token](fixed/earlier-command-line-cannot-rotate-admin-token.md)
+- [Through a gateway of `3fea47d4`, `restore --keep-tokens` can rebind another tenant's imported token after a loss of the catalog](fixed/earlier-gateway-rebinds-imported-token.md)
+- [A leader on `3fea47d4` with a truncated log admits a node that returns with lost commits](fixed/earlier-leader-admits-returned-node.md)
 - [After a disk replacement, a region-survivable shard's commits took a third round trip](fixed/early-replica-gets-local-timeouts.md)
 - [A node that restarted while another still drained voided that node's stop record](fixed/early-restart-voids-stop-record.md)
 - [In workerd, calls beyond 10,000 in one request never ended](fixed/edge-calls-exceed-timer-limit.md)
@@ -386,6 +379,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Three lagging `kv.watch` consumers blocked every KV call of a Deno process](fixed/kv-watch-blocks-connection.md)
 - [One commit ended the nodes that had its watches](fixed/kv-watch-ends-node.md)
 - [Deno KV watches did not leave a failed node or a full connection](fixed/kv-watch-stays-on-failed-connection.md)
+- [Until `cluster finalize`, a Deno KV write under a string id can apply in two databases](fixed/kv-write-follows-recreation-until-finalize.md)
 - [The native retry of a KV Connect write got `request_id_conflict`](fixed/kv-write-native-retry-conflict.md)
 - [A TypeScript feed filter within the limits delivers nothing, and on Deno reports no error](fixed/large-feed-filter-never-delivers.md)
 - [One `delete_range` over long keys can cause an election on a busy machine](fixed/large-range-deletion-causes-election.md)
@@ -407,6 +401,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A leader without a copy of the catalog dropped all requests](fixed/leader-without-catalog-copy.md)
 - [The ranking by size listed a database without a leader last](fixed/leaderless-database-ranks-last.md)
 - [One uncommitted entry of a shard without a quorum made the node's log grow until healthy shards got `disk_full`](fixed/leaderless-shard-pins-log.md)
+- [Before the finalization, voters without a leader yield to an override](fixed/leaderless-voters-yield-before-finalization.md)
 - [Voters without a leader yielded to a history that lacked their commits](fixed/leaderless-voters-yield-to-override.md)
 - [With a `spec.json` of `08ba9a9b` and no floor, a restarted node refused every scoped token until the catalog returned](fixed/legacy-spec-without-floor-refuses-tokens.md)
 - [Pollers of local backlogs stopped the read-ahead of distant feeds](fixed/local-polls-exhaust-fetch-count.md)
@@ -503,6 +498,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A snapshot that was paused at the disk reserve never ended, so deleting the database freed nothing](fixed/paused-snapshot-pins-deleted-data.md)
 - [The test of a voter's snapshot failed if its paused voter was removed](fixed/paused-voter-is-removed-in-disk-tests.md)
 - [Past bursts on connections with an event stream fill their token's share](fixed/permanent-streams-keep-tables.md)
+- [Until `cluster finalize`, two shards can forward a lost database to each other](fixed/pointer-cycle-lasts-until-finalize.md)
 - [Before `cluster finalize`, `status` passed while two shards forwarded a database to each other](fixed/pointer-cycle-passes-status.md)
 - [A read token with several databases filled a node's router](fixed/polls-exhaust-router.md)
 - [A `pop` with `into` was refused at the disk reserve](fixed/pop-into-refused-on-full-disk.md)
@@ -514,6 +510,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A Deno KV write without a request id applied twice behind a proxy that a setting admitted](fixed/proxied-kv-write-applies-twice.md)
 - [Behind a proxy that retries, a commit that ended as `overloaded` or `rate_limited` could still apply](fixed/proxy-copy-applies-after-refusal.md)
 - [One proxy's 404 page ended calls that were waiting on a healthy gateway](fixed/proxy-page-ends-call.md)
+- [Until `cluster finalize`, a purge and an erasure leave the claimed entries of their range](fixed/purge-leaves-claimed-entries-until-finalize.md)
 - [A purge and an erasure of a range left the claimed entries of its queues](fixed/purge-leaves-claimed-entries.md)
 - [A purge with an erasure was evaluated again for each depth of leases](fixed/purge-repeats-for-each-lease-depth.md)
 - [A list of a ranked set during its purge reported damage](fixed/purged-set-is-reported-damaged.md)
@@ -587,6 +584,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A commit got `overloaded` for a retransmission while its first transmission committed](fixed/resent-commit-refused-after-effect.md)
 - [During a cut, a graceful restart of the leader stopped its shard, although all nodes ran](fixed/restart-beside-cut-link-stops-shard.md)
 - [A restart just after the deletion of a database kept its rows on the disk](fixed/restart-forgets-deleted-database.md)
+- [Until `cluster finalize`, one of two voters that crashes waits for a learner beyond a cut link](fixed/restart-waits-for-cut-learner-until-finalize.md)
 - [`backup NAME` recorded no deletion that preceded its start](fixed/restarted-backup-omits-deletion.md)
 - [A restarted gateway let a UUIDv7 from before a deletion write into the successor](fixed/restarted-gateway-admits-delayed-uuid.md)
 - [After one death, a restarted voter of five stayed a learner, and its node was not ready](fixed/restarted-node-stays-learner.md)
@@ -633,6 +631,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [`backup` did not retry after the retirement of the first region](fixed/retired-first-region-ends-retries.md)
 - [Without any override, a replaced node was unready and `status` advised erasing its disk](fixed/retired-replica-reports-an-override.md)
 - [The retirement of a move's source lost a database whose target had a complete copy](fixed/retired-source-loses-complete-target.md)
+- [Before the finalization, the retirement of a move's source loses the database](fixed/retired-source-loses-target-before-finalization.md)
 - [A change after `retire-region` never reached the target of a move](fixed/retired-source-skips-deletion.md)
 - [Before the finalization, the retirement of a move's target freed the only copy](fixed/retired-target-loses-source-before-finalization.md)
 - [One SDK call of `createDatabase` takes effect again after a deletion](fixed/retried-creation-reaches-later-database.md)
@@ -758,6 +757,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [An unbatched call of the TypeScript SDK waits 2 s on a silent gateway, not 300 ms](fixed/unbatched-call-waits-on-silent-gateway.md)
 - [Uncommitted entries fill the disk of a voter below its reserve](fixed/uncommitted-entries-fill-low-disk.md)
 - [Stop records on former machines let old disks resume, and commits were lost](fixed/unconsumed-stop-records-fork.md)
+- [An isolated node on an image from before `cluster finalize` gives a retired admin token its status and metrics](fixed/unfinalized-image-serves-status.md)
 - [Unfinished purges of many databases take every node to 2.5 times `memory_mib`](fixed/unfinished-purges-exceed-memory.md)
 - [A node that the catalog had lost served reads, although no revocation waited for it](fixed/unlisted-node-serves-tokens.md)
 - [A large database without space for its move blocked the balance](fixed/unmovable-database-blocks-balance.md)

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
-use bytes::Bytes;
 use futures::future::{join, select_ok};
 use futures::stream::FuturesOrdered;
 use futures::{StreamExt, stream};
@@ -131,20 +130,6 @@ async fn fetch_description(
             Ok(description) if description.sequence.is_none() => {}
             result => return result,
         }
-    }
-}
-
-/// Sends `request`, and after a refusal again without `deletion_checksums` and `pass`. A gateway of protocol version 7 does not know
-/// those fields. Its page then lacks `has_deletions`, like that of any gateway before the finalization.
-async fn send_listing<Call: Future<Output = Result<HeadPage, RequestError>>>(
-    request: &ListHeadsRequest,
-    send: impl Fn(ListHeadsRequest) -> Call,
-) -> Result<HeadPage, RequestError> {
-    match send(request.clone()).await {
-        Err(RequestError::Invalid(_)) if !request.deletion_checksums.is_empty() => {
-            send(ListHeadsRequest { deletion_checksums: Bytes::new(), pass: None, ..request.clone() }).await
-        }
-        result => result,
     }
 }
 
@@ -463,8 +448,7 @@ impl Connection {
     }
 
     pub(crate) async fn list_heads(&self, request: &ListHeadsRequest) -> Result<HeadPage> {
-        let send =
-            |client: Client| async move { send_listing(request, |request| client.list_heads(request)).await };
+        let send = |client: Client| async move { client.list_heads(request.clone()).await };
         let page = self.send_request(send).await?;
         if let [DatabaseHead { definition: Some(definition), .. }] = &page.databases[..] {
             self.observe_home_region(&definition.name, &definition.home_region);
@@ -548,32 +532,5 @@ impl Connection {
             client.get_database(&self.name).get_changes(request.clone()).await
         })
         .await
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use kuroshio_proto::InvalidRequest;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn listing_omits_the_deletion_checksums_only_if_the_gateway_refuses_them() {
-        let request = ListHeadsRequest {
-            token_checksum: Some(5),
-            deletion_checksums: Bytes::from_static(&[0; 8]),
-            ..ListHeadsRequest::default()
-        };
-        for knows_field in [false, true] {
-            let send = |request: ListHeadsRequest| async move {
-                let has_deletions = !request.deletion_checksums.is_empty();
-                if has_deletions && !knows_field {
-                    return Err(InvalidRequest::new("ListHeadsRequest has the unknown field 5").into());
-                }
-                Ok(HeadPage { has_deletions, token_checksum: request.token_checksum, ..HeadPage::default() })
-            };
-            let page = send_listing(&request, send).await.unwrap();
-            assert_eq!((page.has_deletions, page.token_checksum), (knows_field, Some(5)));
-        }
     }
 }

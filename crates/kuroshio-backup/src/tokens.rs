@@ -10,7 +10,6 @@ use kuroshio_grpc::v1::{
     DatabaseIdentity, ExportedToken, IdentifyDatabaseRequest, ImportTokensRequest, Rebinding,
 };
 use kuroshio_progress::print_notice;
-use kuroshio_proto::RequestError;
 use kuroshio_proto::transfer::MAX_TOKEN_PAGE_LENGTH;
 use serde::{Deserialize, Serialize};
 
@@ -473,21 +472,6 @@ impl KeptTokens {
     }
 }
 
-/// Sends `request`, and after a refusal again without `source_time_ms`. A gateway of protocol version 7 does not know that field,
-/// and no cluster with such a gateway stores it.
-async fn send_import<Call: Future<Output = Result<(), RequestError>>>(
-    request: &ImportTokensRequest,
-    send: impl Fn(ImportTokensRequest) -> Call,
-) -> Result<(), RequestError> {
-    match (send(request.clone()).await, request.rebinding.clone()) {
-        (Err(RequestError::Invalid(_)), Some(rebinding @ Rebinding { source_time_ms: 1.., .. })) => {
-            let rebinding = Some(Rebinding { source_time_ms: 0, ..rebinding });
-            send(ImportTokensRequest { rebinding, ..request.clone() }).await
-        }
-        (result, _) => result,
-    }
-}
-
 pub(crate) async fn import_tokens(
     connection: &Connection,
     tokens: &[ExportedToken],
@@ -495,9 +479,7 @@ pub(crate) async fn import_tokens(
 ) -> Result<()> {
     for tokens in tokens.chunks(MAX_TOKEN_PAGE_LENGTH) {
         let request = &ImportTokensRequest { tokens: tokens.to_vec(), rebinding: rebinding.clone() };
-        let send = |client: Client| async move {
-            send_import(request, |request| client.import_tokens(request)).await
-        };
+        let send = |client: Client| async move { client.import_tokens(request.clone()).await };
         connection.send_request(send).await?;
     }
     Ok(())
@@ -505,10 +487,6 @@ pub(crate) async fn import_tokens(
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
-
-    use kuroshio_proto::InvalidRequest;
-
     use super::*;
 
     #[test]
@@ -533,25 +511,6 @@ mod tests {
                 expected,
                 "{identity:?}"
             );
-        }
-    }
-
-    #[tokio::test]
-    async fn import_omits_the_source_time_only_if_the_gateway_refuses_it() {
-        let rebinding =
-            Rebinding { name: "game".into(), source_incarnation: 0, incarnation: 1, source_time_ms: 5 };
-        let request = ImportTokensRequest { tokens: Vec::new(), rebinding: Some(rebinding.clone()) };
-        for (knows_field, source_time_ms) in [(false, 0), (true, 5)] {
-            let accepted = &Cell::new(None);
-            let send = |request: ImportTokensRequest| async move {
-                if request.rebinding.as_ref().unwrap().source_time_ms > 0 && !knows_field {
-                    return Err(InvalidRequest::new("Rebinding has the unknown field 4").into());
-                }
-                accepted.set(request.rebinding);
-                Ok(())
-            };
-            send_import(&request, send).await.unwrap();
-            assert_eq!(accepted.take(), Some(Rebinding { source_time_ms, ..rebinding.clone() }));
         }
     }
 }

@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kuroshio_proto::{
-    BackupPass, DatabaseId, Operation, ProtocolVersion, RequestError, Response, Route, ShardId, Unknown,
-    UnknownReason,
+    BackupPass, DatabaseId, Operation, RequestError, Response, Route, ShardId, Unknown, UnknownReason,
 };
 
 use crate::{Catalog, DatabaseRecord, Grant, ShardPurpose};
@@ -28,9 +27,6 @@ impl Catalog {
         name: &str,
         revision: u64,
     ) -> Result<(), RequestError> {
-        if self.get_cluster_version() < ProtocolVersion::V8 {
-            return Ok(());
-        }
         // Without the catalog, each attempt would stop the commits for a deletion that cannot follow.
         self.lifecycle.read_compared_database(name, Some(revision)).await?;
         let is_deletable = |record: &Arc<DatabaseRecord>| {

@@ -39,8 +39,9 @@ pub enum UnsupportedVersion {
     )]
     Finalizing { program: ProtocolVersion, required: ProtocolVersion },
     #[error(
-        "the cluster version is {active}, expected at least {} for this program of protocol version {program}; upgrade by \
-         one protocol version at a time, and run `kuroshio cluster finalize` after each",
+        "the cluster version is {active}, expected at least {} for this program of protocol version {program}; either run \
+         release a86b05b0 on every node and then `kuroshio cluster finalize`, or stop every node of the cluster and run \
+         `kuroshio migrate --config FILE` for each",
         program.get_oldest_supported()
     )]
     Skipped { program: ProtocolVersion, active: ProtocolVersion },
@@ -102,7 +103,7 @@ impl VersionReport {
 
 impl Catalog {
     /// Returns a version that every node supports from now on. It gates each message and format of a later one than
-    /// [`ProtocolVersion::FIRST`].
+    /// [`ProtocolVersion::V8`].
     pub fn get_cluster_version(&self) -> ProtocolVersion {
         self.get_topology().cluster_version.active
     }
@@ -120,7 +121,8 @@ impl Catalog {
     }
 
     /// Stores and reports each revision for a program of version `program`, and returns once that must stop. `stored` is
-    /// the record in the data directory, which `store_record` replaces atomically and durably.
+    /// the record in the data directory, which `store_record` replaces atomically and durably. If that record is ahead of an
+    /// unsupported cluster version, the call first waits for the [migration](crate::migration).
     pub async fn follow_cluster_version<F: Future<Output = io::Result<()>>>(
         &self,
         program: ProtocolVersion,
@@ -128,6 +130,9 @@ impl Catalog {
         store_record: impl Fn(VersionRecord) -> F,
     ) -> UnsupportedVersion {
         self.wait_for_version(0).await;
+        if stored.is_some_and(|record| record.active == program) {
+            self.migrate_cluster(program).await;
+        }
         let (mut topologies, mut reported_revision, mut has_failed_write) =
             (self.subscribe_topology(), 0, false);
         loop {

@@ -123,7 +123,7 @@ impl Catalog {
         if record.state != DatabaseState::Deleted {
             return Ok(Some(DatabaseIdentity::new(record, None)));
         }
-        // Before cluster version 8, only a repetition of the deletion describes a tombstone. It changes nothing.
+        // A repetition of the deletion describes the tombstone, and changes nothing.
         let operation = record.build_shard_operation();
         let identity = match self
             .client

@@ -28,7 +28,7 @@ pub struct Finalization {
 }
 
 /// A topology, and the programs that have reported the revision of its [`VersionRecord`].
-struct Reports {
+pub(crate) struct Reports {
     topology: Arc<Topology>,
     programs: BTreeMap<NodeId, ProtocolVersion>,
 }
@@ -88,17 +88,16 @@ impl Catalog {
         let topology = self.fetch_topology().await?;
         let active = topology.cluster_version.active;
         let next = active.get_next();
-        // It is read before the survey, whose write proves that it preceded the activation.
-        let early_loss_count =
-            if next == ProtocolVersion::V8 { self.lifecycle.fetch_total_loss_count().await? } else { 0 };
+        if active < ProtocolVersion::LATEST.get_oldest_supported() {
+            let message = format!("the migration from cluster version {active} has not ended");
+            return Err(Unknown::new(UnknownReason::Unavailable, message).into());
+        }
 
         let survey = self.write_version_record(&topology, active, active, |_| true).await?;
         if survey.programs.values().max() == Some(&active) {
             return Ok(survey.build_result(active));
         }
         survey.require_programs(next)?;
-        self.lifecycle.record_early_losses(early_loss_count).await?;
-        while self.run_migration_round(true).await? > 0 {}
 
         let confirmation = self.write_version_record(&survey.topology, active, next, |_| true).await?;
         if let Err(error) = confirmation.require_programs(next) {
@@ -113,7 +112,7 @@ impl Catalog {
     }
 
     /// Writes the next revision unless `topology` is outdated, and waits for the reports of the nodes that satisfy `is_awaited`.
-    async fn write_version_record(
+    pub(crate) async fn write_version_record(
         &self,
         topology: &Topology,
         active: ProtocolVersion,

@@ -72,7 +72,7 @@ impl Catalog {
     }
 
     /// Returns the head of each of `records`, which have one shard, or `None` unless a leader confirms its incarnation.
-    /// With `pass`, which needs cluster version 8, it renews that backup's leases, and also returns the databases whose deletion waits for it.
+    /// With `pass`, it renews that backup's leases, and also returns the databases whose deletion waits for it.
     pub async fn fetch_heads(
         &self,
         records: &[Arc<DatabaseRecord>],

@@ -111,7 +111,7 @@ impl Lifecycle {
 
     /// Learns how often the catalog has lost commits from cluster version 8 on.
     pub(crate) async fn refresh_loss_count(&self) -> Result<(), Unknown> {
-        if self.get_cluster_version() >= ProtocolVersion::V8
+        if self.cache.get_topology().cluster_version.active >= ProtocolVersion::V8
             && let total_count @ 1.. = self.fetch_total_loss_count().await?
         {
             let request = ReadRequest { keys: vec![build_early_loss_key()], ..ReadRequest::default() };

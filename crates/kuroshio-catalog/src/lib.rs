@@ -37,6 +37,7 @@ mod lost_changes;
 mod lost_moves;
 mod lost_regions;
 mod membership;
+mod migration;
 mod moves;
 mod notifier;
 mod plan;

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kuroshio_proto::{
-    CopyStatus, LastDeletion, Lineage, MoveStep, ProtocolVersion, RequestError, Residence, Response, Route,
-    ShardId, Unknown, UnknownReason,
+    CopyStatus, LastDeletion, MoveStep, RequestError, Residence, Response, Route, ShardId, Unknown,
+    UnknownReason,
 };
 
 use crate::catalog_client::{CatalogClient, build_response_type_error};
@@ -16,26 +16,10 @@ use crate::lifecycle::Lifecycle;
 use crate::{DatabaseRecord, MoveTarget, build_step_request};
 
 impl CatalogClient {
-    /// Returns the status of the copy at `route`. Before cluster `version` 8 it may be outdated, and has only the moves and
-    /// the last event.
-    pub async fn inspect_copy(
-        &self,
-        route: Route,
-        version: ProtocolVersion,
-    ) -> Result<CopyStatus, RequestError> {
-        let step = if version >= ProtocolVersion::V8 { MoveStep::Inspect } else { MoveStep::Describe };
-        match self.call_requests(&[build_step_request(route, 0, step)]).await.remove(0)? {
+    /// Returns the status of the copy at `route`.
+    pub async fn inspect_copy(&self, route: Route) -> Result<CopyStatus, RequestError> {
+        match self.call_requests(&[build_step_request(route, 0, MoveStep::Inspect)]).await.remove(0)? {
             Response::Copy(status) => Ok(*status),
-            Response::Move(moves) => {
-                let has_copy =
-                    !matches!(moves.residence, Residence::Importing { .. } | Residence::Departed { .. });
-                let commits = Vec::from_iter(has_copy.then_some(moves.last_event));
-                Ok(CopyStatus {
-                    moves: *moves,
-                    lineage: Lineage { creation_id: 0, commits },
-                    ..CopyStatus::default()
-                })
-            }
             _ => Err(build_response_type_error().into()),
         }
     }
@@ -68,15 +52,11 @@ fn get_pointer(status: &CopyStatus) -> Option<ShardId> {
 }
 
 impl Lifecycle {
-    pub(crate) fn get_cluster_version(&self) -> ProtocolVersion {
-        self.cache.get_topology().cluster_version.active
-    }
-
     /// Like [`CatalogClient::inspect_copy`]. A lost shard lacks every database.
     pub(crate) async fn inspect_copy(&self, route: Route) -> Result<CopyStatus, RequestError> {
         match self.cache.get_topology().is_shard_lost(route.shard) {
             true => Ok(CopyStatus::default()),
-            false => self.client.inspect_copy(route, self.get_cluster_version()).await,
+            false => self.client.inspect_copy(route).await,
         }
     }
 
@@ -95,16 +75,6 @@ impl Lifecycle {
         Ok((copies, route.shard))
     }
 
-    /// Returns whether the database of `record` has left every shard to which its pointers lead.
-    pub(crate) async fn has_pointer_cycle(&self, record: &DatabaseRecord) -> bool {
-        let has_departed = |status: &CopyStatus| matches!(status.moves.residence, Residence::Departed { .. });
-        record.move_target.is_none()
-            && self
-                .trace_pointers(record.route)
-                .await
-                .is_ok_and(|(copies, _)| copies.values().all(has_departed))
-    }
-
     /// Returns the first shard from `route` on that is no mere pointer, with its status. It ends a cycle.
     pub(crate) async fn follow_pointers(&self, route: Route) -> Result<(ShardId, CopyStatus), RequestError> {
         let (pointers, shard) = self.trace_pointers(route).await?;
@@ -113,9 +83,7 @@ impl Lifecycle {
             return Ok((shard, status.clone()));
         }
         // Concurrent moves can look like a cycle, but they would have changed its first pointer. An import is discarded first.
-        if self.get_cluster_version() >= ProtocolVersion::V8
-            && matches!(status.moves.residence, Residence::Departed { .. })
-        {
+        if matches!(status.moves.residence, Residence::Departed { .. }) {
             let generations = pointers.values().map(|pointer| pointer.moves.move_generation);
             self.client.reclaim_copy(route, status, generations.fold(0, u64::max) + 1, 0).await?;
             tracing::warn!(
@@ -134,9 +102,6 @@ impl Lifecycle {
         route: Route,
         timeout: Duration,
     ) -> Result<Option<LastDeletion>, RequestError> {
-        if self.get_cluster_version() < ProtocolVersion::V8 {
-            return Ok(None);
-        }
         let result = self.client.run_with_timeout(timeout, self.follow_pointers(route)).await;
         let build_error = || {
             Unknown::new(

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::try_join;
 use futures::{StreamExt, stream};
-use kuroshio_proto::{ProtocolVersion, RequestError, Unknown, UnknownReason};
+use kuroshio_proto::{RequestError, Unknown, UnknownReason};
 
 use crate::catalog_client::Stored;
 use crate::history::SEQUENCE_GAP;
@@ -116,8 +116,6 @@ impl Lifecycle {
                 let corrected = if is_later { record.adopt_status(status) } else { record.clone() };
                 (corrected, status.move_count > record.move_count)
             }
-            // Before that version, a shard does not report the revision of a tombstone.
-            Presence::Missing if self.get_cluster_version() < ProtocolVersion::V8 => return Ok(false),
             Presence::Missing => {
                 let (shard, copy) = self.follow_pointers(record.route).await?;
                 let mut corrected = record.clone();

@@ -17,15 +17,14 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kuroshio_proto::{
-    ChangesRequest, CopyStatus, DatabaseId, MoveStep, Operation, ProtocolVersion, RequestError, Residence,
-    Route, ShardId, ShardRequest, TargetState, Unknown, UnknownReason,
+    ChangesRequest, CopyStatus, DatabaseId, MoveStep, Operation, RequestError, Residence, Route, ShardId,
+    ShardRequest, TargetState, Unknown, UnknownReason,
 };
 use parking_lot::Mutex;
 
 use crate::lifecycle::build_contention_error;
 use crate::membership::build_conflict;
 use crate::moves::CONCURRENT_MOVE_COUNT;
-use crate::shard_comparison::Presence;
 use crate::{Catalog, DatabaseRecord, Incarnation, build_step_request};
 
 const RECONCILIATION_INTERVAL: Duration = Duration::from_secs(1);
@@ -124,20 +123,16 @@ impl Catalog {
                 || (selected.get_incarnation() == routed.get_incarnation()
                     && routed.status.revision > 0
                     && !selected.has_same_creation(&routed));
-            let can_reclaim = self.get_cluster_version() >= ProtocolVersion::V8;
-            if !(selected.is_resident() && selected.status.has_database()) || (is_superseded && !can_reclaim)
-            {
+            if !(selected.is_resident() && selected.status.has_database()) {
                 return Err(build_conflict(format!(
                     "shard {shard} has no diverged copy of database {name:?}"
                 )));
             }
             self.set_conflict(record.route, u64::MAX, Some(shard)).await?;
             let generation = selected.select_next_generation(&routed, record);
-            if can_reclaim {
-                let next_revision = record.get_incarnation().get_successor().get_first_revision();
-                let min_revision = if is_superseded { next_revision } else { 0 };
-                self.client.reclaim_copy(selected.route, &selected.status, generation, min_revision).await?;
-            }
+            let next_revision = record.get_incarnation().get_successor().get_first_revision();
+            let min_revision = if is_superseded { next_revision } else { 0 };
+            self.client.reclaim_copy(selected.route, &selected.status, generation, min_revision).await?;
             if !self
                 .lifecycle
                 .replace_record(record, self.lifecycle.reroute_record(record, shard, generation)?)
@@ -192,17 +187,13 @@ impl Catalog {
     }
 
     /// Returns those of `held_databases` that the catalog routes to another shard, or is moving. The target of an unfinished
-    /// move may be active. The result includes every change that was committed before the call. It is empty before
-    /// cluster version 8, at which a shard cannot reconcile a database that it refuses.
+    /// move may be active. The result includes every change that was committed before the call.
     pub async fn fetch_foreign_routes(
         &self,
         held_databases: &[(ShardId, Vec<DatabaseId>)],
     ) -> Result<BTreeSet<(DatabaseId, ShardId)>, Unknown> {
         self.wait_for_copy(self.verify_history().await?).await?;
         let mut foreign_routes = BTreeSet::new();
-        if self.get_cluster_version() < ProtocolVersion::V8 {
-            return Ok(foreign_routes);
-        }
         self.visit_held_databases(held_databases, |record, shard| {
             if shard != record.route.shard || record.move_target.is_some() {
                 foreign_routes.insert((record.route.database, shard));
@@ -267,12 +258,8 @@ impl Catalog {
         if routed.status.moves.conflicting_shard == Some(shard) {
             return Ok(CopyState::DivergedFrom(routed.route.shard));
         }
-        // The operator has selected the other copy. Or, before version 8, either observation may be outdated.
-        if stray.status.moves.conflicting_shard.is_some()
-            || (self.get_cluster_version() < ProtocolVersion::V8
-                && (stray.status.moves.generation < routed.status.moves.generation
-                    || !routed.status.has_database()))
-        {
+        // The operator has selected the other copy.
+        if stray.status.moves.conflicting_shard.is_some() {
             return Ok(CopyState::Settled);
         }
         // Only a copy that has not moved meanwhile has existed at the same time as the routed one. The
@@ -296,9 +283,6 @@ impl Catalog {
         sealed: &ShardCopy,
         target: ShardId,
     ) -> Result<CopyState, RequestError> {
-        if self.get_cluster_version() < ProtocolVersion::V8 {
-            return Ok(CopyState::Settled);
-        }
         if !self.get_topology().is_shard_lost(target) {
             let target = self.lifecycle.inspect_copy(Route { shard: target, ..sealed.route }).await?;
             if matches!(
@@ -360,10 +344,6 @@ impl Catalog {
         if can_stray_yield {
             return self.yield_copy(record, stray, routed).await;
         }
-        // Without a lineage, the seal of a move would count as a commit.
-        if self.get_cluster_version() < ProtocolVersion::V8 && !stray.status.moves.has_own_events {
-            return Ok(CopyState::Settled);
-        }
         if routed.status.moves.conflicting_shard.is_none() {
             let generation = stray.status.moves.generation.max(routed.status.moves.generation);
             self.set_conflict(routed.route, generation, Some(stray.route.shard)).await?;
@@ -405,9 +385,6 @@ impl Catalog {
         }
         let (moves, mut generation) = (&earlier.status.moves, later.status.moves.generation);
         if generation <= moves.generation || generation < moves.move_generation {
-            if self.get_cluster_version() < ProtocolVersion::V8 {
-                return Ok(CopyState::Settled);
-            }
             generation = earlier.select_next_generation(later, record);
             self.client.reclaim_copy(later.route, &later.status, generation, 0).await?;
         }
@@ -419,27 +396,11 @@ impl Catalog {
 
     async fn fetch_routed_copy(&self, record: &DatabaseRecord) -> Result<ShardCopy, RequestError> {
         let (shard, status) = self.lifecycle.follow_pointers(record.route).await?;
-        self.complete_copy(Route { shard, ..record.route }, status).await
+        Ok(ShardCopy { route: Route { shard, ..record.route }, status })
     }
 
     async fn fetch_copy(&self, route: Route) -> Result<ShardCopy, RequestError> {
-        self.complete_copy(route, self.lifecycle.inspect_copy(route).await?).await
-    }
-
-    /// Adds the revision, which `status` lacks before cluster version 8.
-    async fn complete_copy(&self, route: Route, mut status: CopyStatus) -> Result<ShardCopy, RequestError> {
-        let is_served = matches!(status.moves.residence, Residence::Resident | Residence::Exporting { .. });
-        if status.revision == 0 && is_served && !status.lineage.commits.is_empty() {
-            match self.client.fetch_presences([route]).await.remove(0) {
-                Presence::Active(database) => status.revision = database.revision,
-                Presence::Missing => {}
-                Presence::Unknown => {
-                    let message = format!("shard {} has not described its copy", route.shard);
-                    return Err(Unknown::new(UnknownReason::Unavailable, message).into());
-                }
-            }
-        }
-        Ok(ShardCopy { route, status })
+        Ok(ShardCopy { route, status: self.lifecycle.inspect_copy(route).await? })
     }
 
     async fn set_conflict(

@@ -8,9 +8,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use kuroshio_proto::{
-    DiskId, InvalidRequest, NodeId, ProtocolVersion, RegionId, RequestError, Unknown, UnknownReason,
-};
+use kuroshio_proto::{DiskId, InvalidRequest, NodeId, RegionId, RequestError, Unknown, UnknownReason};
 use serde::{Deserialize, Serialize};
 
 use crate::fence::{Author, commit_fenced_records};
@@ -272,10 +270,7 @@ impl Catalog {
                 let used_ids = BTreeSet::from_iter(iter_used_ids(topology, &definition.lost_node_ids));
                 node.spec.id = ids.find(|id| !used_ids.contains(id)).unwrap_or(node.spec.id);
             }
-            // Earlier versions index the round-trip times by the id.
-            (MembershipChange::AddRegion(_), [.., Record::Region(id, _)])
-                if topology.cluster_version.active >= ProtocolVersion::V8 =>
-            {
+            (MembershipChange::AddRegion(_), [.., Record::Region(id, _)]) => {
                 let skipped_count = REGION_IDS_PER_LOSS * self.lifecycle.fetch_total_loss_count().await?;
                 // Half of the free ids remain for later regions.
                 id.0 += skipped_count.min((MAX_REGION_COUNT as u64 - u64::from(id.0)) / 2) as u16;

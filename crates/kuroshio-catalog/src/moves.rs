@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, future, stream};
 use kuroshio_proto::{
-    DatabaseId, InvalidRequest, MoveStatus, MoveStep, Operation, ProtocolVersion, RegionId, RequestError,
-    Residence, Response, Route, ShardId, ShardRequest, Unknown, UnknownReason,
+    DatabaseId, InvalidRequest, MoveStatus, MoveStep, Operation, RegionId, RequestError, Residence, Response,
+    Route, ShardId, ShardRequest, Unknown, UnknownReason,
 };
 use serde::{Deserialize, Serialize};
 
@@ -376,15 +376,8 @@ impl Lifecycle {
                 _ if status.has_export_ended(generation) => {
                     Some(DatabaseRecord { move_count: status.move_generation, ..record.end_move(None) })
                 }
-                // The database counts as lost until the finalization lets its source serve again.
-                Residence::Sealed { .. }
-                    if topology.is_shard_lost(target.shard)
-                        && self.get_cluster_version() < ProtocolVersion::V8 =>
-                {
-                    Some(record.end_move(Some(target)))
-                }
                 // The source refuses the export, so it has lost the database.
-                Residence::Resident if self.get_cluster_version() >= ProtocolVersion::V8 => {
+                Residence::Resident => {
                     let status = self.inspect_copy(record.route).await?;
                     let is_missing = status.revision == 0 && status.moves.residence == Residence::Resident;
                     let is_tombstone = record.state == DatabaseState::Deleted;
@@ -401,7 +394,7 @@ impl Lifecycle {
         // After either of the first two steps, no delayed chunk of a lost source can activate the target. An active target
         // ignores them.
         let step = match is_source_lost {
-            true if record.state.is_visible() && self.get_cluster_version() >= ProtocolVersion::V8 => {
+            true if record.state.is_visible() => {
                 MoveStep::ForceActivation { min_revision: record.get_incarnation().get_first_revision() }
             }
             true => MoveStep::Discard,

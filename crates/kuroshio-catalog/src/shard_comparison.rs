@@ -10,9 +10,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kuroshio_proto::{
-    DatabaseSettings, DatabaseStatus, Operation, OperationResult, ProtocolVersion, RegionId, RequestError,
-    Response, Route, SEQUENCES_PER_ACCEPTED_LOSS, ShardId, ShardRequest, TERMS_PER_ACCEPTED_LOSS, Unknown,
-    UnknownReason,
+    DatabaseSettings, DatabaseStatus, Operation, OperationResult, RegionId, RequestError, Response, Route,
+    SEQUENCES_PER_ACCEPTED_LOSS, ShardId, ShardRequest, TERMS_PER_ACCEPTED_LOSS, Unknown, UnknownReason,
 };
 use parking_lot::Mutex;
 
@@ -213,7 +212,7 @@ impl Lifecycle {
 
     /// Corrects those visible `records` whose shards contradict them. A shard that lacks the database gets its settings
     /// again, unless `authorize_repair` refuses the index of its record. That creates a database whose creation the shard
-    /// has lost. Before cluster version 8, it also records a deletion that the catalog has lost.
+    /// has lost.
     pub(crate) async fn correct_kept_records(
         &self,
         records: &[&DatabaseRecord],
@@ -277,23 +276,13 @@ impl Lifecycle {
         });
         let routes: Vec<_> = records.iter().map(|record| record.route).collect();
         let (mut corrections, mut open_names, mut missing_records) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut route_corrections, mut cycle_checks) = (Vec::new(), Vec::new());
+        let mut route_corrections = Vec::new();
         for (record, presence) in records.iter().zip(self.client.fetch_presences(routes).await) {
             match presence {
                 // The request may have been forwarded in a cycle, or to a target that has lost its activation.
                 Presence::Unknown => {
                     open_names.push(record.name.clone());
-                    if self.get_cluster_version() >= ProtocolVersion::V8 {
-                        route_corrections.push(self.correct_route(record));
-                    } else if record.state.is_visible() {
-                        // No step of that version ends a cycle, so it is only reported.
-                        let check = self.has_pointer_cycle(record);
-                        cycle_checks.push(async move {
-                            let has_cycle =
-                                self.client.run_with_timeout(ROUTE_CORRECTION_TIMEOUT, check).await?;
-                            has_cycle.then(|| record.clone())
-                        });
-                    }
+                    route_corrections.push(self.correct_route(record));
                 }
                 Presence::Active(status) if status.move_count > record.move_count => {
                     open_names.push(record.name.clone());
@@ -310,7 +299,6 @@ impl Lifecycle {
         }
         // Their names stay open, so a failed correction is repeated.
         self.client.run_with_timeout(ROUTE_CORRECTION_TIMEOUT, join_all(route_corrections)).await;
-        missing_records.extend(join_all(cycle_checks).await.into_iter().flatten());
         corrections.retain(|(record, corrected)| *record != corrected);
         self.correct_records(&corrections).await?;
         Ok((open_names, missing_records))
@@ -339,11 +327,7 @@ impl Catalog {
         if definition.presumes_deletion(record) && definition.incarnation > Some(successor.0) {
             definition.get_creation_binding(incarnation).require_match(grant, name, incarnation)?;
         }
-        // Before that version, the shard may have a tombstone, whose successor can have any placement.
-        if self.get_cluster_version() >= ProtocolVersion::V8 {
-            definition.require_same_placement(home_region, record)?;
-        }
-        Ok(())
+        Ok(definition.require_same_placement(home_region, record)?)
     }
 
     /// Returns the names of the databases that the catalog lists, and that the shards which this node leads lack.

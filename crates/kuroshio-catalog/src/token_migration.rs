@@ -4,7 +4,7 @@
 //!   whether the name was deleted and created again. The token keeps the name only if it cannot precede such a deletion.
 //! - A deletion that failed could leave `may_recreate` set. It is cleared if the database still exists.
 //! - An `admin` token that had created its own database again was not marked. Below cluster version 8, every such token of a
-//!   later incarnation therefore counts as rebound, and only the finalization stores that, because a downgrade would not undo it.
+//!   later incarnation therefore counts as rebound, and [`crate::migration`] stores that.
 //! - No fences were recorded, so the shards get a floor in their place.
 
 use std::collections::BTreeMap;
@@ -86,11 +86,16 @@ impl Catalog {
         })
     }
 
+    /// Returns whether this node's copy lists the node as a member of the catalog's shard.
+    pub(crate) fn is_catalog_member(&self) -> bool {
+        let topology = self.get_topology();
+        topology.shards.get(&ShardId::CATALOG).is_some_and(|shard| shard.members.contains(&self.node))
+    }
+
     /// Returns once all tokens are migrated, or at once if this node has no replica of the catalog.
     pub(crate) async fn migrate_tokens(&self) {
         self.wait_for_version(0).await;
-        let topology = self.get_topology();
-        if !topology.shards.get(&ShardId::CATALOG).is_some_and(|shard| shard.members.contains(&self.node)) {
+        if !self.is_catalog_member() {
             return;
         }
         for attempt_index in 0.. {
@@ -103,23 +108,27 @@ impl Catalog {
         }
     }
 
-    /// Returns the number of tokens whose migration it has attempted. With `is_finalization`, it also stores the result of
+    /// Returns the number of tokens whose migration it has attempted. With `rebinds_admin_names`, it also stores the result of
     /// [`Self::rebind_admin_names`].
-    pub(crate) async fn run_migration_round(&self, is_finalization: bool) -> Result<usize, Unknown> {
+    pub(crate) async fn run_migration_round(&self, rebinds_admin_names: bool) -> Result<usize, Unknown> {
         self.wait_for_copy(self.client.read_page(Table::Token.get_range(), 1).await?.sequence).await?;
         let mut tokens = self.cache.list_tokens();
         tokens.retain(|token| {
             let mut scopes = token.definition.scopes.iter();
             scopes.any(|scope| requires_migration(scope, || self.get_cached_database(scope.get_first_name())))
-                || (is_finalization && self.rebind_admin_names(token).is_some())
+                || (rebinds_admin_names && self.rebind_admin_names(token).is_some())
         });
         for chunk in tokens.chunks(MAX_READ_KEY_COUNT) {
-            self.migrate_chunk(chunk, is_finalization).await?;
+            self.migrate_chunk(chunk, rebinds_admin_names).await?;
         }
         Ok(tokens.len())
     }
 
-    async fn migrate_chunk(&self, tokens: &[Arc<TokenRecord>], is_finalization: bool) -> Result<(), Unknown> {
+    async fn migrate_chunk(
+        &self,
+        tokens: &[Arc<TokenRecord>],
+        rebinds_admin_names: bool,
+    ) -> Result<(), Unknown> {
         let token_keys: Vec<_> = tokens.iter().map(|token| Table::Token.build_key(&token.id)).collect();
         let database_keys: Vec<_> = (tokens.iter().flat_map(|token| &token.definition.scopes))
             .map(|scope| Table::Database.build_key(scope.get_first_name()))
@@ -152,7 +161,7 @@ impl Catalog {
                 }
                 token = token.rebind_name(name, incarnation, false);
             }
-            if is_finalization {
+            if rebinds_admin_names {
                 token = self.rebind_admin_names(&token).unwrap_or(token);
             }
             if token != record {

@@ -4,7 +4,7 @@
 //! a token, and a later secret over an earlier one. A scope of one name reaches no database of the importing cluster until a
 //! [`Rebinding`] names the restored copy of the database that it is or was bound to.
 
-use kuroshio_proto::{InvalidRequest, ProtocolVersion, RequestError, codec};
+use kuroshio_proto::{InvalidRequest, RequestError, codec};
 
 use crate::catalog_client::Stored;
 use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
@@ -138,12 +138,11 @@ impl TokenRecord {
     }
 }
 
-/// Returns the result of importing `exported` into a catalog of `cluster_version` that has `current` at `now_ms`.
+/// Returns the result of importing `exported` into a catalog that has `current` at `now_ms`.
 fn merge_token(
     exported: &TokenRecord,
     current: Option<&TokenRecord>,
     rebinding: Option<&Rebinding>,
-    cluster_version: ProtocolVersion,
     now_ms: u64,
 ) -> TokenRecord {
     let mut token = exported.clone();
@@ -161,12 +160,10 @@ fn merge_token(
         && let Some(bound) = token.find_binding(name).filter(|&bound| bound == UNRESTORED || bound < copy)
     {
         token.bind_to_copy(name, copy);
-        if cluster_version >= ProtocolVersion::V8 {
-            if bound != UNRESTORED {
-                token.record_binding(name, bound, if bound == source { source_time_ms } else { 0 });
-            }
-            token.record_binding(name, copy, now_ms);
+        if bound != UNRESTORED {
+            token.record_binding(name, bound, if bound == source { source_time_ms } else { 0 });
         }
+        token.record_binding(name, copy, now_ms);
     }
     token
 }
@@ -195,10 +192,9 @@ impl Catalog {
                 None => None,
             };
             let current_token = current.as_ref().map(|current| &*current.record);
-            let (version, now_ms) = (self.get_cluster_version(), self.estimate_time_ms());
-            let token = exported
-                .as_ref()
-                .map(|exported| merge_token(exported, current_token, rebinding, version, now_ms));
+            let now_ms = self.estimate_time_ms();
+            let token =
+                exported.as_ref().map(|exported| merge_token(exported, current_token, rebinding, now_ms));
             if token.is_some() && token.as_ref() == current_token {
                 return Ok(false);
             }
@@ -242,37 +238,29 @@ mod tests {
             (build_rebinding(0, 3), Incarnation(3)),
             (build_rebinding(0, 2), Incarnation(3)),
         ] {
-            let token = merge_token(&exported, current.as_ref(), rebinding.as_ref(), ProtocolVersion::V8, 9);
+            let token = merge_token(&exported, current.as_ref(), rebinding.as_ref(), 9);
             assert_eq!(current.insert(token).find_binding("game"), Some(expected), "{rebinding:?}");
         }
     }
 
     #[test]
-    fn token_follows_every_copy_of_its_first_database_from_cluster_version_8() {
-        for (version, last_copy) in [(ProtocolVersion::FIRST, 1), (ProtocolVersion::V8, 20)] {
-            let mut token = TokenRecord::clone(&issue_token(1).record);
-            for copy in 1..=20 {
-                token = merge_token(&token, Some(&token), build_rebinding(0, copy).as_ref(), version, 9);
-                token = codec::decode(&codec::encode(&token)).unwrap();
-            }
-            assert_eq!(token.find_binding("game"), Some(Incarnation(last_copy)));
-            assert_eq!(
-                token.former_bindings.len(),
-                if last_copy == 1 { 0 } else { MAX_FORMER_BINDING_COUNT }
-            );
-            assert_eq!(
-                merge_token(&token, Some(&token), build_rebinding(21, 22).as_ref(), version, 9),
-                token
-            );
-            assert_eq!(merge_token(&token, None, None, version, 9).former_bindings, []);
+    fn token_follows_every_copy_of_its_first_database() {
+        let mut token = TokenRecord::clone(&issue_token(1).record);
+        for copy in 1..=20 {
+            token = merge_token(&token, Some(&token), build_rebinding(0, copy).as_ref(), 9);
+            token = codec::decode(&codec::encode(&token)).unwrap();
         }
+        assert_eq!(token.find_binding("game"), Some(Incarnation(20)));
+        assert_eq!(token.former_bindings.len(), MAX_FORMER_BINDING_COUNT);
+        assert_eq!(merge_token(&token, Some(&token), build_rebinding(21, 22).as_ref(), 9), token);
+        assert_eq!(merge_token(&token, None, None, 9).former_bindings, []);
     }
 
     #[test]
     fn each_binding_has_a_time_of_its_own_database() {
         let exported = TokenRecord::clone(&issue_token(1).record);
         let rebind_token = |current: Option<&TokenRecord>, copy, now_ms| {
-            merge_token(&exported, current, build_rebinding(0, copy).as_ref(), ProtocolVersion::V8, now_ms)
+            merge_token(&exported, current, build_rebinding(0, copy).as_ref(), now_ms)
         };
         let list_times_ms = |token: &TokenRecord| {
             [0, 1, 2].map(|number| token.find_binding_time_ms("game", Incarnation(number)))
@@ -288,7 +276,7 @@ mod tests {
     fn later_secret_wins_in_either_order() {
         let earlier = TokenRecord::clone(&issue_token(1).record);
         let later = TokenRecord { issued_at_ms: 1, ..TokenRecord::clone(&issue_token(2).record) };
-        assert_eq!(merge_token(&earlier, Some(&later), None, ProtocolVersion::V8, 9).hash, later.hash);
-        assert_eq!(merge_token(&later, Some(&earlier), None, ProtocolVersion::V8, 9).hash, later.hash);
+        assert_eq!(merge_token(&earlier, Some(&later), None, 9).hash, later.hash);
+        assert_eq!(merge_token(&later, Some(&earlier), None, 9).hash, later.hash);
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kuroshio_grpc::v1;
 use kuroshio_proto::RequestError;
-use tonic::{Code, Response, Status};
+use tonic::{Response, Status};
 
 use crate::Client;
 use crate::admin::require_confirmation;
@@ -35,22 +35,12 @@ impl Client {
         self.run_attempts(HEAD_WAIT, request, send).await
     }
 
-    /// Calls `IdentifyDatabase`. A gateway of protocol version 7 lacks that call, and each field is then unknown.
+    /// Calls `IdentifyDatabase`.
     pub async fn identify_database(
         &self,
         request: v1::IdentifyDatabaseRequest,
     ) -> Result<v1::IdentifyDatabaseReply, RequestError> {
-        let send = |mut stub: GatewayStub, request| async move {
-            match stub.identify_database(request).await {
-                Err(status) if status.code() == Code::Unimplemented => {
-                    Ok(Response::new(v1::IdentifyDatabaseReply {
-                        identity: Some(Default::default()),
-                        database_id: 0,
-                    }))
-                }
-                result => result,
-            }
-        };
+        let send = |mut stub: GatewayStub, request| async move { stub.identify_database(request).await };
         self.call_unary(request, send).await
     }
 

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use kuroshio_catalog::Topology;
-use kuroshio_proto::{NodeId, Now, ProtocolVersion, codec};
+use kuroshio_proto::{NodeId, Now, codec};
 use kuroshio_replica::MessagePriority;
 use kuroshio_routing::{ServiceId, encode_service_message};
 use parking_lot::Mutex;
@@ -76,7 +76,7 @@ struct PeerReading {
 enum ClockMessage {
     Query(i64),
     Answer(i64, PeerReading),
-    /// The answer of a node in [`Stage::Confirmed`], from cluster version 8.
+    /// The answer of a node in [`Stage::Confirmed`].
     ConfirmedAnswer(i64, PeerReading),
 }
 
@@ -93,7 +93,6 @@ struct Comparison {
     agreement: Option<Agreement>,
     /// The elapsed time of the next round, unless the wall clock differs from the time before.
     next_round_us: i64,
-    cluster_version: ProtocolVersion,
 }
 
 /// The source of every [`Now`] of a process. See the module documentation.
@@ -154,7 +153,6 @@ impl NodeClock {
         outputs: &mut Outputs,
     ) -> Duration {
         let mut comparison = self.comparison.lock();
-        comparison.cluster_version = topology.cluster_version.active;
         let is_starting = || self.estimate.load().stage < Stage::Compared;
         let has_ended =
             |round: &Round| !is_starting() || reading.elapsed_us - round.start_us >= START_TIMEOUT_US;
@@ -188,8 +186,7 @@ impl NodeClock {
         match codec::decode(message) {
             Ok(ClockMessage::Query(query_us)) => {
                 let own = PeerReading { time_us: self.get_time_us(reading), wall_us: reading.wall_us };
-                let is_confirmed = self.estimate.load().stage == Stage::Confirmed
-                    && self.comparison.lock().cluster_version >= ProtocolVersion::V8;
+                let is_confirmed = self.estimate.load().stage == Stage::Confirmed;
                 let build_answer =
                     if is_confirmed { ClockMessage::ConfirmedAnswer } else { ClockMessage::Answer };
                 send_clock_message(sender, &build_answer(query_us, own), outputs);

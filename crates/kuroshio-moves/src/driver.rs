@@ -14,8 +14,8 @@ use std::time::Duration;
 use kuroshio_admission::{BulkRate, ByteBudget};
 use kuroshio_catalog::{Catalog, CatalogClient, build_step_request};
 use kuroshio_proto::{
-    MoveAssignment, MoveCursor, MoveStatus, MoveStep, ProtocolVersion, RequestError, Residence, Route,
-    ShardId, TargetState, Unknown, UnknownReason,
+    MoveAssignment, MoveCursor, MoveStatus, MoveStep, RequestError, Residence, Route, ShardId, TargetState,
+    Unknown, UnknownReason,
 };
 use kuroshio_routing::ClusterClient;
 use parking_lot::Mutex;
@@ -137,11 +137,6 @@ impl MoveDriver {
                 }
                 Ok(status) => match status.residence {
                     Residence::Sealed { target } if self.is_shard_lost(target) => {
-                        if self.get_cluster_version() < ProtocolVersion::V8 {
-                            // It may have the only copy, but cannot yet skip the numbers that the target may have issued.
-                            self.client.get_cluster().sleep_for(TARGET_CHECK_INTERVAL).await;
-                            continue;
-                        }
                         Err(self.report_sealed_source(route, target))
                     }
                     Residence::Exporting { target } if !has_requested_slot && !self.is_shard_lost(target) => {
@@ -232,10 +227,6 @@ impl MoveDriver {
         self.catalog.as_ref().is_some_and(|catalog| catalog.get_topology().is_shard_lost(shard))
     }
 
-    fn get_cluster_version(&self) -> ProtocolVersion {
-        self.catalog.as_ref().map_or(ProtocolVersion::LATEST, |catalog| catalog.get_cluster_version())
-    }
-
     /// It has no effect on a sealed source.
     async fn abort_move(
         &self,
@@ -319,9 +310,9 @@ impl MoveDriver {
 
     /// Returns whether `target` can import from the source. Otherwise it releases the source or aborts the move, or fails.
     async fn advance_source(&self, assignment: MoveAssignment, target: Route) -> Result<bool, RequestError> {
-        let (MoveAssignment { route, generation, .. }, version) = (assignment, self.get_cluster_version());
-        let target_status = self.client.inspect_copy(target, version).await?;
-        let source = self.client.inspect_copy(route, version).await?;
+        let MoveAssignment { route, generation, .. } = assignment;
+        let target_status = self.client.inspect_copy(target).await?;
+        let source = self.client.inspect_copy(route).await?;
         if source.moves.has_export_ended(generation) {
             return Ok(false);
         }
@@ -356,16 +347,14 @@ impl MoveDriver {
     ) -> Result<(), RequestError> {
         let MoveAssignment { route, generation, .. } = assignment;
         self.client.get_cluster().sleep_for(IMPORT_CHECK_INTERVAL).await;
-        let version = self.get_cluster_version();
         let is_ended = if self.is_shard_lost(source) {
             !self
                 .catalog
                 .as_ref()
                 .is_some_and(|catalog| catalog.is_move_unfinished(route.database, generation))
         } else {
-            let status = self.client.inspect_copy(Route { shard: source, ..route }, version).await?.moves;
-            status.has_export_ended(generation)
-                || (version >= ProtocolVersion::V8 && status.move_generation < generation)
+            let status = self.client.inspect_copy(Route { shard: source, ..route }).await?.moves;
+            status.has_export_ended(generation) || status.move_generation < generation
         };
         if is_ended {
             self.perform_step(route, generation, MoveStep::Discard).await?;

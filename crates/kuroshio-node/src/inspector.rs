@@ -330,6 +330,7 @@ impl Node {
                     .into(),
             );
         }
+        problems.extend(self.describe_migration(topology));
         // Replicas report the loss of their quorum themselves, and a sole voter serves without any peer.
         let has_no_replica = replicas.iter().all(|replica| replica.awaits_deletion);
         if has_no_replica && self.is_isolated() {

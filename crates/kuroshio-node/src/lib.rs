@@ -39,6 +39,7 @@ mod maintenance;
 mod memory;
 mod metrics;
 mod metrics_latency;
+mod migration;
 mod node;
 mod scan_monitor;
 mod scheduling;
@@ -64,6 +65,7 @@ pub use kuroshio_gateway::{FORCE_RECOVERY_PATH, NODE_NONCE_HEADER, NODE_PROOF_HE
 pub use kuroshio_replica::{MissingEvidence, OVERRIDE_LIFETIME};
 pub use log_output::{flush_before_exit, start_log_output};
 pub use memory::{must_release_memory, set_memory_limit};
+pub use migration::migrate_directories;
 pub use server::run_node;
 pub use shutdown::listen_for_stop_signal;
 pub use status::*;

@@ -119,8 +119,8 @@ impl Node {
         let credentials = Credentials::load_files(&config, &spec)?;
         let owner = DiskOwner { cluster_id: config.cluster_id.clone(), node_name: config.name.clone() };
         let mut directory = DataDirectory::open(&config.data_directory, owner, Some(id))?;
-        require_supported_version(&config, &directory, &topology)?;
         let has_catalog_copy = directory.verify_catalog_copy(id, &spec)?;
+        require_supported_version(&config, &directory, &spec)?;
         let disk_budget = Arc::new(DiskBudget::default());
         disk_budget.set_space(measure_file_system(&config, &directory, DiskSpace::default())?.0);
         // RocksDB's threads and the log writers inherit the class of this thread.

@@ -266,11 +266,12 @@ fn list_control_problems(regions: &[RegionSpec], nodes: &[NodeAnswer]) -> Vec<St
             ShardId::CATALOG
         ));
     }
-    for (index, RegionSpec { name, .. }) in (0..).zip(regions) {
+    for RegionSpec { name, .. } in regions {
         let Some((_, status)) = statuses().find(|(region, _)| *region == name) else { continue };
-        // An earlier release reports no id, and its regions have consecutive ones.
-        let region_id = status.id.split_once('.').and_then(|(region, _)| region.parse().ok());
-        let shard = get_control_shard(RegionId(region_id.unwrap_or(index)));
+        let Some(region_id) = status.id.split_once('.').and_then(|(region, _)| region.parse().ok()) else {
+            continue;
+        };
+        let shard = get_control_shard(RegionId(region_id));
         if has_no_quorum(shard) {
             problems.push(format!(
                 "region {name}: control shard {shard} has no quorum, so nothing there is repaired or balanced"

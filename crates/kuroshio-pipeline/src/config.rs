@@ -5,7 +5,7 @@ use kuroshio_proto::ProtocolVersion;
 /// The tuning parameters of a [`Pipeline`](crate::Pipeline).
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct PipelineConfig {
-    /// A version that every node supports. It gates each later message and format than [`ProtocolVersion::FIRST`].
+    /// A version that every node supports. It gates each later message and format than [`ProtocolVersion::V8`].
     pub cluster_version: ProtocolVersion,
     /// Whether the host calls [`Pipeline::confirm_routes`](crate::Pipeline::confirm_routes). One without a catalog does not.
     pub has_route_confirmation: bool,
@@ -65,7 +65,7 @@ impl Default for BufferConfig {
 impl Default for PipelineConfig {
     fn default() -> Self {
         Self {
-            cluster_version: ProtocolVersion::FIRST,
+            cluster_version: ProtocolVersion::V8,
             has_route_confirmation: false,
             speculation: true,
             max_batch_bundle_count: 1024,

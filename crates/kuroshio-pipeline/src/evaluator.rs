@@ -19,7 +19,7 @@ use kuroshio_proto::limits::{
 };
 use kuroshio_proto::{
     Bundle, Check, Commit, Entry, Expiry, FailedCheck, Key, KeyRange, Mutation, MutationResult, Outcome,
-    ProtocolVersion, Rejection, RejectionReason, Value, Versionstamp,
+    Rejection, RejectionReason, Value, Versionstamp,
 };
 use kuroshio_state::format::lease_key::Leases;
 use kuroshio_state::format::purge::PurgeSet;
@@ -238,14 +238,12 @@ impl Work {
 
     /// Evaluates this work at `versionstamp` and `time`. It ignores the size quota, and takes no record upload.
     /// If the work commits, its writes are appended to `batch_writes`.
-    #[expect(clippy::too_many_arguments)]
     pub fn evaluate_work(
         &self,
         source: &impl RowSource,
         purges: &PurgeSet,
         versionstamp: Versionstamp,
         time: BatchTime,
-        cluster_version: ProtocolVersion,
         scan_work: &mut ScanWork,
         batch_writes: &mut Vec<RowWrite>,
     ) -> Result<Evaluation, Missing> {
@@ -254,7 +252,6 @@ impl Work {
             purges,
             versionstamp,
             time,
-            cluster_version,
             set_protection: SetProtection::default(),
             lease_removal: LeaseRemoval::default(),
             writes: BundleWrites::new(batch_writes),
@@ -342,7 +339,6 @@ struct Transaction<'a, S> {
     purges: &'a PurgeSet,
     versionstamp: Versionstamp,
     time: BatchTime,
-    cluster_version: ProtocolVersion,
     set_protection: SetProtection,
     lease_removal: LeaseRemoval,
     writes: BundleWrites<'a>,

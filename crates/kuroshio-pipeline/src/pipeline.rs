@@ -419,7 +419,7 @@ impl Pipeline {
             let routes = &mut self.context.routes;
             let is_confirmed = routes.requested.remove(&id) && is_confirmed;
             routes.confirmed.extend(is_confirmed.then_some(id));
-            if routes.deferred.remove(&id) || is_confirmed {
+            if is_confirmed {
                 self.wake_database(id);
             }
         }
@@ -429,9 +429,6 @@ impl Pipeline {
     pub fn permit_unconfirmed_reads(&mut self, databases: BTreeSet<DatabaseId>) {
         if self.context.get_loss_count() > 0 {
             self.context.routes.readable = Some(databases);
-            for id in std::mem::take(&mut self.context.routes.deferred) {
-                self.wake_database(id);
-            }
         }
     }
 

@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use kuroshio_proto::{DatabaseId, ProtocolVersion, ShardId, UnknownReason};
+use kuroshio_proto::{DatabaseId, ShardId, UnknownReason};
 use kuroshio_state::format::descriptor::Header;
 
 use crate::context::Context;
@@ -33,8 +33,6 @@ pub(crate) struct RouteConfirmations {
     pub requested: BTreeSet<DatabaseId>,
     /// The databases that the catalog has confirmed, and whose sequencers have yet to record that.
     pub confirmed: BTreeSet<DatabaseId>,
-    /// The requested databases that have no batch until the answer.
-    pub deferred: BTreeSet<DatabaseId>,
     /// The databases that serve reads until the catalog answers, if the operator has declared it lost.
     pub readable: Option<BTreeSet<DatabaseId>>,
     /// The time of the first request since the catalog's last answer.
@@ -56,11 +54,6 @@ impl RouteConfirmations {
 }
 
 impl Context {
-    /// Returns whether a descriptor may have [`Header::has_unconfirmed_route`].
-    pub fn can_store_unconfirmed_route(&self) -> bool {
-        self.config.cluster_version >= ProtocolVersion::V8
-    }
-
     /// Returns whether `database` needs the confirmation in the state of `header`, which may precede the batch that sets the flag.
     pub fn is_route_unconfirmed(&self, database: DatabaseId, header: &Header) -> bool {
         header.has_unconfirmed_route

@@ -287,15 +287,8 @@ impl Sequencer {
             && self.header.state != DatabaseState::Absent
             && !database.is_system()
         {
-            let is_unconfirmed = context.is_route_unconfirmed(database, &self.header)
+            self.header.has_unconfirmed_route = context.is_route_unconfirmed(database, &self.header)
                 && !context.poll_route_confirmation(database);
-            if self.header.has_unconfirmed_route || context.can_store_unconfirmed_route() {
-                self.header.has_unconfirmed_route = is_unconfirmed;
-            } else if is_unconfirmed && !context.routes.is_readable(database) {
-                context.routes.deferred.insert(database);
-                self.refuse_queued_requests(refusals);
-                return None;
-            }
             return Some(self.skip_lost_sequences(loss_count));
         }
         if self.header.has_unconfirmed_route && context.poll_route_confirmation(database) {

@@ -115,10 +115,10 @@ pub enum MoveStep {
     },
     /// Sets [`MoveStatus::conflicting_shard`] of a database or tombstone, unless a later move has brought it here.
     SetConflict(Option<ShardId>),
-    /// Changes nothing, and is answered with a [`CopyStatus`](crate::CopyStatus) after a read barrier. It needs cluster version 8.
+    /// Changes nothing, and is answered with a [`CopyStatus`](crate::CopyStatus) after a read barrier.
     Inspect,
     /// Makes the shard resident as if this move had activated it. A sealed source serves again, after skipping the sequence
-    /// numbers that its target may have issued. A departed shard lacks the database. It needs cluster version 8.
+    /// numbers that its target may have issued. A departed shard lacks the database.
     Reclaim {
         /// The expected [`MoveStatus::move_generation`].
         previous_generation: u64,
@@ -128,7 +128,7 @@ pub enum MoveStep {
         min_revision: u64,
     },
     /// Activates the target of a lost source, if its last chunk had the descriptor of an active database. It skips the sequence
-    /// numbers that the source may have issued. Any other copy is discarded. It needs cluster version 8.
+    /// numbers that the source may have issued. Any other copy is discarded.
     ForceActivation {
         /// The first revision of the database that has the name.
         min_revision: u64,

@@ -81,7 +81,7 @@ pub enum Operation {
     /// Returns the [`DatabaseHead`] of each of these databases after one read barrier. The route's database is
     /// [`DatabaseId::TOKEN_FENCES`].
     ListHeads(Vec<DatabaseId>),
-    /// Like `ListHeads`, and renews the leases of a followed backup on these databases. From cluster version 8.
+    /// Like `ListHeads`, and renews the leases of a followed backup on these databases.
     FollowHeads {
         /// The databases.
         databases: Vec<DatabaseId>,
@@ -89,7 +89,7 @@ pub enum Operation {
         pass: BackupPass,
     },
     /// Precedes a deletion. If a backup has a lease on the database, that refuses new bundles for a few seconds. The route's
-    /// database is [`DatabaseId::TOKEN_FENCES`]. From cluster version 8.
+    /// database is [`DatabaseId::TOKEN_FENCES`].
     Close {
         /// The database.
         database: DatabaseId,
@@ -351,7 +351,7 @@ pub enum Response {
     ReadIndex(crate::ReadIndex),
     /// The nodes whose read replicas have caught up.
     ReadReplicas(Vec<NodeId>),
-    /// Answers `ListHeads`, with `None` for a database that the shard does not serve. From cluster version 8, a deleted
+    /// Answers `ListHeads`, with `None` for a database that the shard does not serve. A deleted
     /// database [has a head](DatabaseHead::is_deleted).
     Heads(Vec<Option<DatabaseHead>>),
     /// Answers [`MoveStep::Inspect`].

@@ -12,7 +12,7 @@ use crate::{Mutation, Operation};
 pub struct ProtocolVersion(pub u16);
 
 impl ProtocolVersion {
-    /// The first version from which a rolling upgrade works, and that of a cluster which has recorded none.
+    /// The version of a cluster that has recorded none. Such a cluster runs only after `kuroshio migrate`.
     pub const FIRST: Self = Self(7);
     /// The version of release `a86b05b0`.
     pub const V8: Self = Self(8);

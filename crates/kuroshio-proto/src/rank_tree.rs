@@ -33,7 +33,7 @@ pub use self::node::MAX_ROW_BYTES;
 pub(crate) use self::update::compute_max_written_bytes;
 use crate::limits::MAX_MUTATION_COUNT;
 use crate::tuple::encode_unsigned;
-use crate::{Key, Member, ProtocolVersion, Value, canonicalize_json_number};
+use crate::{Key, Member, Value, canonicalize_json_number};
 
 const MEMBER_PART: &[u8] = b"\x02$member\x00";
 const RANK_PART: &[u8] = b"\x02$rank\x00";
@@ -72,13 +72,10 @@ impl Position {
         Self { order: u128::from(sequence) * MAX_MUTATION_COUNT as u128 + mutation_index as u128, score }
     }
 
-    /// Returns the value of the member's row. It is canonical JSON from version 8: earlier releases parse no exponent.
-    pub fn to_value(self, cluster_version: ProtocolVersion) -> Value {
+    /// Returns the value of the member's row, which is canonical JSON.
+    pub fn to_value(self) -> Value {
         let digits = self.order.to_string();
-        let order = match cluster_version >= ProtocolVersion::V8 {
-            true => canonicalize_json_number(&digits).expect("an integer is a JSON number"),
-            false => digits.as_str().into(),
-        };
+        let order = canonicalize_json_number(&digits).expect("an integer is a JSON number");
         Value::Json(format!(r#"{{"order":{order},"score":{}}}"#, self.score).into())
     }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use kuroshio_admission::DiskCredit;
 use kuroshio_proto::codec::{self, DecodeError};
-use kuroshio_proto::{ClockState, FenceSet, NodeId, Now, ProtocolVersion, TransitGuard};
+use kuroshio_proto::{ClockState, FenceSet, NodeId, Now, TransitGuard};
 use serde::{Deserialize, Serialize};
 
 use crate::entry_log::{Entry, EntryPosition};
@@ -32,19 +32,13 @@ pub(crate) struct Header {
     pub term: u64,
     /// The fields of the sender's `Now`, from which the leader derives the quorum time.
     pub wall_ms: u64,
-    /// From cluster version 8, it may include [`DISPUTED_CLOCK_BIT`].
+    /// It may include [`DISPUTED_CLOCK_BIT`].
     pending_step_ms: u64,
 }
 
 impl Header {
-    pub fn new(
-        sender: ReplicaId,
-        recipient: ReplicaId,
-        term: u64,
-        now: Now,
-        version: ProtocolVersion,
-    ) -> Self {
-        let is_disputed = now.state == ClockState::Disputed && version >= ProtocolVersion::V8;
+    pub fn new(sender: ReplicaId, recipient: ReplicaId, term: u64, now: Now) -> Self {
+        let is_disputed = now.state == ClockState::Disputed;
         let pending_step_ms = now.pending_step_ms | if is_disputed { DISPUTED_CLOCK_BIT } else { 0 };
         Self { sender, recipient, term, wall_ms: now.wall_ms, pending_step_ms }
     }
@@ -117,7 +111,7 @@ pub(crate) enum Body {
         /// The last entry of the sender's log that is committed, or after an accepted loss may have been.
         committed: EntryPosition,
     },
-    /// Asks the leader of `generation` whether it has committed the sender's `last` entry. It needs cluster version 8.
+    /// Asks the leader of `generation` whether it has committed the sender's `last` entry.
     HistoryQuery {
         generation: u64,
         last: EntryPosition,
@@ -126,13 +120,13 @@ pub(crate) enum Body {
     HistoryConfirmation {
         last: EntryPosition,
     },
-    /// A serialized `Recover` or `RecoverReply` on its way through a third node. It needs cluster version 8.
+    /// A serialized `Recover` or `RecoverReply` on its way through a third node.
     Relay {
         origin: NodeId,
         destination: NodeId,
         message: Bytes,
     },
-    /// Asks the leader of what may be another history whether it has the sender's `committed` entry. It needs cluster version 8.
+    /// Asks the leader of what may be another history whether it has the sender's `committed` entry.
     RetirementQuery {
         /// The sender's latest.
         membership: Membership,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 pub use kuroshio_proto::MessagePriority;
 use kuroshio_proto::{
-    Flow, LivenessProbe, MoveAssignment, NodeId, Now, ProtocolVersion, ReplyAddress, ShardReply,
-    TransitGuard, Unknown, UnknownReason, codec,
+    Flow, LivenessProbe, MoveAssignment, NodeId, Now, ReplyAddress, ShardReply, TransitGuard, Unknown,
+    UnknownReason, codec,
 };
 use kuroshio_storage::{LogRecord, Prefetch, StorageError};
 
@@ -76,7 +76,6 @@ pub(crate) struct Outbox {
     /// The header fields of the messages that are sent next.
     pub sender: ReplicaId,
     pub now: Now,
-    pub cluster_version: ProtocolVersion,
     pub outputs: Vec<ReplicaOutput>,
     pub replies: Vec<(ReplyAddress, ShardReply)>,
     pub sent_message_count: u64,
@@ -90,7 +89,6 @@ impl Outbox {
             relays: BTreeMap::new(),
             sender,
             now,
-            cluster_version: ProtocolVersion::FIRST,
             outputs: Vec::new(),
             replies: Vec::new(),
             sent_message_count: 0,
@@ -129,7 +127,7 @@ impl Outbox {
             Body::Append(_) => MessagePriority::Replication,
             _ => MessagePriority::Control,
         };
-        let header = Header::new(sender, to.id, term, self.now, self.cluster_version);
+        let header = Header::new(sender, to.id, term, self.now);
         if matches!(body, Body::Recover(_) | Body::RecoverReply(_))
             && let Some(&relay) = self.relays.get(&to.node).filter(|&&relay| relay != to.node)
         {

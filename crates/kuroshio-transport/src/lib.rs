@@ -8,7 +8,7 @@
 //!
 //! - A message is delivered at most once, unmodified, with the authenticated id of its sender.
 //! - A message may be lost or reordered; the caller retries. Between regions, lost packets alone lose none unless their
-//!   outage lasts for seconds, or the peer has protocol version 7.
+//!   outage lasts for seconds.
 //! - Sending never blocks, and every queue is bounded.
 //! - A message's buffer is referenced until it is sent or lost, and on a stream between regions until it is acknowledged.
 //!   [`kuroshio_proto::TransitTracker`] relies on that.

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use kuroshio_client::{ClusterFile, ClusterNode};
 use kuroshio_node::{ForcedRecovery, MissingEvidence, NodeAnswer, OVERRIDE_LIFETIME, ReplicaReport};
 use kuroshio_progress::print_message;
-use kuroshio_proto::{ProtocolVersion, ShardId, TERMS_PER_ACCEPTED_LOSS};
+use kuroshio_proto::{ShardId, TERMS_PER_ACCEPTED_LOSS};
 
 use crate::admin_client::{AdminClient, block_on, load_cluster_file, require_no_refusal};
 
@@ -434,11 +434,8 @@ fn is_catalog_lost(answers: &[NodeAnswer], absent: &[String]) -> bool {
 
 /// Returns the replicas of the node that lead a shard which has lost commits, and so need the catalog to confirm its routes.
 fn iter_overridden_leaders(answer: &NodeAnswer) -> impl Iterator<Item = &ReplicaReport> {
-    let confirms_routes =
-        answer.status.as_ref().is_some_and(|status| status.protocol_version >= ProtocolVersion::V8);
-    iter_replicas(answer).filter(move |replica| {
-        confirms_routes && replica.role == "leader" && replica.term >= TERMS_PER_ACCEPTED_LOSS
-    })
+    iter_replicas(answer)
+        .filter(|replica| replica.role == "leader" && replica.term >= TERMS_PER_ACCEPTED_LOSS)
 }
 
 /// Lets the shards that have lost commits serve reads, if the catalog is lost and the operator accepts a loss. Returns whether

@@ -58,6 +58,12 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Let this node start on the data of a release before a86b05b0. Stop every node of the cluster first.
+    Migrate {
+        /// The node's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
     /// Run a workload against a cluster, and verify every answer.
     Bench(kuroshio_bench::BenchArguments),
     /// Inject faults into a cluster under load, and check every answer against the guarantees.
@@ -93,6 +99,16 @@ fn run_command(command: Command) -> Result<ExitCode> {
             let config = NodeConfig::load_file(&config)?;
             DataDirectory::adopt_content(&config)?;
             print_message!("{} now belongs to node {}.", config.data_directory.display(), config.name);
+        }
+        Command::Migrate { config } => {
+            let config = NodeConfig::load_file(&config)?;
+            let name = config.name.clone();
+            match kuroshio_node::migrate_directories(&[config])? {
+                Some(version) => print_message!(
+                    "Node {name} has left cluster version {version}. Migrate the other nodes, and then start all."
+                ),
+                None => print_message!("Node {name} needs no migration."),
+            }
         }
         Command::Bench(arguments) => return kuroshio_bench::run_bench(arguments),
         Command::Verify(arguments) => return kuroshio_verify::run_verify(arguments),

@@ -7,5 +7,5 @@
 - **Fix:** The leader neither confirms nor admits a position that precedes an accepted loss in the truncated part of its log, unless the gap of that loss is stored (`may_lack_position`).
   An empty log is exempt. Shards without an accepted loss, and losses whose gap is stored, are judged as before.
 - **Cost:** In such a shard, a node that was absent since before the loss keeps its data and stays unready until it is erased, even if it has no lost commit.
-- **Limit:** [A leader on `3fea47d4`](../open/earlier-leader-admits-returned-node.md) still admits the node.
+- **Limit:** [A leader on `3fea47d4`](earlier-leader-admits-returned-node.md) still admits the node.
 - **Test:** The replica's `returned_follower_keeps_a_lost_commit_if_the_term_gap_is_not_stored`, for the confirmation and for the `Join`.

@@ -11,7 +11,7 @@
 - **Rejected.** A mark in the imported record: `3fea47d4` has written none, and cannot decode one. A later issue time would let an old secret win over a rotation.
 - **Cost.** One more catalog commit per group of deletions, concurrent with the last one, and about 80 bytes per deleted database. One call per restored database with tokens in the source's cluster.
   If an earlier release has deleted the source and the name was created again since, a backup without tokens lists that database's tokens instead of keeping them. So does a backup whose source has lost a token, or its rotation, but not its database.
-- **Limits, by reading.** A gateway of `3fea47d4` lacks the call, so a restore through it [still takes the issue time](../open/earlier-gateway-rebinds-imported-token.md). Concurrent histories are also not told apart
+- **Limits, by reading.** A gateway of `3fea47d4` lacks the call, so a restore through it [still takes the issue time](earlier-gateway-rebinds-imported-token.md). Concurrent histories are also not told apart
   if the creation time is unknown: the shard was lost, or a release up to `08ba9a9b` created the database or the backup.
 - **Tests.** `token_imported_before_finalization_does_not_reach_the_copy_from_a_backup_without_tokens`, `imported_token_does_not_reach_the_copy_after_a_further_database_of_the_name`,
   `token_of_a_concurrent_history_does_not_reach_the_copy`, `stored_token_of_a_concurrent_history_does_not_reach_the_copy` and `token_issued_after_the_backup_is_kept_after_a_restore_that_has_bound_no_token`.

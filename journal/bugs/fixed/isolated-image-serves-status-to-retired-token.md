@@ -8,6 +8,6 @@
   They count a node that refuses for lack of it as running, and `force-recovery` then stops.
 - **Failed attempt.** Requiring the lease alone refused the current token too, so no override was possible.
 - **Cost.** With `cluster.json` alone, and on the status page, such a node shows its problems, but not its replicas and links. `status` takes two round trips to it.
-- **Limits.** The command line of `3fea47d4` sends no proof, so the rule starts with cluster version 8, and an image from before that [keeps the old behavior](../open/unfinalized-image-serves-status.md). So does a node with
+- **Limits.** The command line of `3fea47d4` sends no proof, so the rule starts with cluster version 8, and an image from before that [keeps the old behavior](unfinalized-image-serves-status.md). So does a node with
   `testing.allow_fault_injection`, because a test must heal its partition.
 - **Tests.** `isolated_image_refuses_its_status_to_a_retired_admin_token` and `node_without_a_quorum_shows_its_health_to_tokens_and_its_status_to_its_key`.

@@ -13,5 +13,5 @@
 - **Unchanged:** An override that accepts no loss, also if the flag was given in vain, and every uncommitted tail within one history. There is no new message or format.
 - **Costs:** After an accepted loss, an absent node that stopped with a write that the shard lacks stays unready until it is erased, even if that write was never acknowledged. Its disk is equal in both cases.
   The confirmation needs cluster version 8, so until `cluster finalize` a replaced node stays unready even without such a write.
-- **Limits:** The returning node decides, so it must run this release. [A leader on `3fea47d4` with a truncated log admits it](../open/earlier-leader-admits-returned-node.md).
+- **Limits:** The returning node decides, so it must run this release. [A leader on `3fea47d4` with a truncated log admits it](earlier-leader-admits-returned-node.md).
 - **Tests:** The replica's `returned_followers.rs`.

@@ -61,8 +61,6 @@ const MAX_BATCHED_BODY_LENGTH = 16_000;
 const MAX_WAIT_MS = 60_000n;
 /** A poll with a longer path has its filter in the body, because many proxies refuse a URL above 8 KiB. */
 const MAX_POLL_PATH_LENGTH = 7500;
-/** With the headers, this fits the 64 KiB that a node accepts for a request head. */
-const MAX_NODE_PATH_LENGTH = 64_000;
 
 /** The calls of one database and class share credits. */
 type RequestClass = "commit" | "cancel" | Consistency;
@@ -375,17 +373,11 @@ export class Database {
         signal,
         extendsDeadline,
       });
-    const sendWithBody = () =>
-      sendPoll({ method: "POST", path: appendQuery(route, parameters), body: JSON.stringify(filter) }).catch(
-        (error: unknown) => {
-          // A node of an earlier release has only the `GET` route.
-          if (!(error instanceof RequestError && error.reason === "method_not_allowed")) throw error;
-          if (path.length <= MAX_NODE_PATH_LENGTH) return sendPoll({ method: "GET", path });
-          const message = `the filter needs a URL of ${path.length} characters, expected at most ${MAX_NODE_PATH_LENGTH} until every node is upgraded`;
-          throw new RequestError("method_not_allowed", message);
-        },
-      );
-    const page = await (path.length > MAX_POLL_PATH_LENGTH ? sendWithBody() : sendPoll({ method: "GET", path }));
+    const page = await sendPoll(
+      path.length > MAX_POLL_PATH_LENGTH
+        ? { method: "POST", path: appendQuery(route, parameters), body: JSON.stringify(filter) }
+        : { method: "GET", path },
+    );
     this.#dispatcher.sequences.recordSequence(this.name, page.nextAfter);
     return page;
   }

@@ -402,12 +402,3 @@ testInVirtualTime("a token request leaves a gateway that refuses its connection"
     assert.equal((await call).token, "secret");
   }
 });
-
-testInVirtualTime("a long filter falls back to the URL on a node of an earlier release", async () => {
-  const refusal = { ...REFUSAL, retryable: false, reason: "method_not_allowed" };
-  const client = createClient((_, __, body) => (body ? Response.json(refusal, { status: 405 }) : new Response(PAGE)));
-  const getChanges = (length: number) =>
-    client.getDatabase("game").getChanges({ after: 0, keys: Array.from({ length }, () => ["x".repeat(60)]) });
-  assert.equal((await getChanges(500)).nextAfter, 1n);
-  await assert.rejects(getChanges(1000), /until every node is upgraded/);
-});

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kuroshio_catalog::{Catalog, Survive, UnsupportedVersion};
+use kuroshio_catalog::{Catalog, Survive, UnsupportedVersion, VersionRecord};
 use kuroshio_checker::Summary;
 use kuroshio_proto::{NodeId, ProtocolVersion, RegionId};
 use rand::Rng;
@@ -60,6 +60,22 @@ impl Simulation {
             let result = simulation.call_catalog(|catalog| async move { catalog.finalize_upgrade().await });
             result.map(drop).map_err(|error| error.to_string())
         });
+    }
+
+    /// Stops all nodes, performs `kuroshio migrate` on each, and starts them with the latest program.
+    pub fn begin_migration(&mut self) {
+        self.list_nodes().into_iter().for_each(|node| self.kill_node(node));
+        for node in self.list_nodes() {
+            let program = &mut self.get_node(node).0.program;
+            program.version = ProtocolVersion::LATEST;
+            program.stored_record.set(Some(VersionRecord::from_founding_version(program.version)));
+            self.start_node(node);
+        }
+    }
+
+    /// Returns whether every running node has the latest cluster version.
+    pub fn is_migrated(&self) -> bool {
+        iter_catalogs(self).all(|catalog| catalog.get_cluster_version() == ProtocolVersion::LATEST)
     }
 }
 

@@ -3,7 +3,7 @@
 
 use std::io;
 
-use kuroshio_proto::{Key, Route, ShardId, Value, codec};
+use kuroshio_proto::{Key, ProtocolVersion, Route, ShardId, Value, codec};
 
 use crate::cache::CatalogCache;
 use crate::catalog_client::CATALOG_ROUTE;
@@ -44,7 +44,14 @@ impl Catalog {
         })
     }
 
-    /// The same for the node's replica of the catalog, whose values `find_value` returns.
+    /// Returns the cluster version of the copy in `storage`, or `None` without an intact copy. It may block.
+    pub fn read_copy_version(storage: &dyn ControlStorage, spec: &ClusterSpec) -> Option<ProtocolVersion> {
+        let cache = CatalogCache::new(Topology::from_spec(spec));
+        load_stored_copy(storage, &cache);
+        cache.get_sequence().map(|_| cache.get_topology().cluster_version.active)
+    }
+
+    /// Like [`Self::is_own_copy`], for the node's replica of the catalog, whose values `find_value` returns.
     pub fn is_own_replica(
         spec: &ClusterSpec,
         find_value: impl FnOnce(Route, &Key) -> Option<Value>,

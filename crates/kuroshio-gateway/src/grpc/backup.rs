@@ -14,9 +14,7 @@ use kuroshio_catalog::{
 };
 use kuroshio_grpc::{convert_to_status, v1};
 use kuroshio_proto::transfer::{DeletionChecksums, MAX_TOKEN_PAGE_LENGTH, Partition};
-use kuroshio_proto::{
-    BackupPass, DatabaseHead, DatabaseSettings, InvalidRequest, ProtocolVersion, RequestError,
-};
+use kuroshio_proto::{BackupPass, DatabaseHead, DatabaseSettings, InvalidRequest, RequestError};
 use kuroshio_service::{Service, Session, convert_result};
 use prost::Message;
 use tonic::Status;
@@ -189,9 +187,7 @@ pub async fn list_heads(
     let known_deletions = known_deletions.map(DeletionChecksums::from_bytes).transpose()?;
     let catalog_time_ms = service.catalog.synchronize_copy().await;
     let mut reservation = service.create_reservation(&session);
-    let known_deletions = known_deletions.filter(|_| {
-        catalog_time_ms.is_some() && service.catalog.get_cluster_version() >= ProtocolVersion::V8
-    });
+    let known_deletions = known_deletions.filter(|_| catalog_time_ms.is_some());
     let has_deletions = known_deletions.is_some();
     let [head_groups, deletion_groups] = if let Some(name) = &request.name {
         select_named_groups(&service, &session, name, known_deletions).await?
@@ -209,13 +205,11 @@ pub async fn list_heads(
         };
         convert_result(reservation.get_size_bytes(), select_groups).await
     };
-    let pass = request.pass.filter(|_| service.catalog.get_cluster_version() >= ProtocolVersion::V8).map(
-        |v1::BackupPass { backup_id, number, stored_number }| {
-            // Only the empty prefix contains the empty name.
-            let has_all_names = request.name.is_none() && session.grant.permits_access("", Access::Read);
-            BackupPass { backup_id, number, stored_number, partition: has_all_names.then_some(partition) }
-        },
-    );
+    let pass = request.pass.map(|v1::BackupPass { backup_id, number, stored_number }| {
+        // Only the empty prefix contains the empty name.
+        let has_all_names = request.name.is_none() && session.grant.permits_access("", Access::Read);
+        BackupPass { backup_id, number, stored_number, partition: has_all_names.then_some(partition) }
+    });
     if let Some(pass) = pass.filter(|pass| pass.partition.is_some()) {
         // An unavailable shard without a listed database must not delay the listing.
         tokio::spawn(service.catalog.renew_partition_leases(pass, &head_groups));

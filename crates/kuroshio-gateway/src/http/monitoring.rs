@@ -11,7 +11,7 @@ use axum::http::{HeaderValue, Method};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use kuroshio_catalog::Access;
-use kuroshio_proto::{ProtocolVersion, Unknown, UnknownReason};
+use kuroshio_proto::{Unknown, UnknownReason};
 use kuroshio_service::{NodeInspector, Service, Session};
 use tokio::time::timeout;
 
@@ -68,11 +68,7 @@ pub(super) async fn run_monitoring_request(
         require_empty_query(request.uri())?;
     }
     let proof = request.headers().get(NODE_PROOF_HEADER).map(HeaderValue::as_bytes);
-    // The command line of protocol version 7 sends no proof.
-    if session.grant.is_cluster_admin()
-        && (service.catalog.get_cluster_version() < ProtocolVersion::V8
-            || inspector.permits_inspection(proof))
-    {
+    if session.grant.is_cluster_admin() && inspector.permits_inspection(proof) {
         let response = next.run(request).await;
         service.verify_session(&session)?;
         return Ok(response);

@@ -5,7 +5,6 @@
 //!
 //! The endpoint of the writes names an incarnation only if that address does. A client repeats the exchange on its own, and
 //! re-sends a write to the new endpoint, so the current incarnation would let a write follow a recreation.
-//! Before cluster version 8 it names the current one, because an earlier program does not accept such an address.
 
 use std::sync::Arc;
 
@@ -15,7 +14,7 @@ use axum::extract::{Path, State};
 use axum::http::{Extensions, HeaderMap, Uri};
 use chrono::DateTime;
 use denokv_proto::{DatabaseMetadata, EndpointInfo, MetadataExchangeRequest};
-use kuroshio_proto::{InvalidRequest, ProtocolVersion};
+use kuroshio_proto::InvalidRequest;
 use kuroshio_service::Service;
 
 use super::{EndpointPath, KvError};
@@ -51,9 +50,7 @@ pub(super) async fn exchange_metadata(
         })?;
     let expires_at_s = service.catalog.estimate_time_ms() / 1000 + METADATA_LIFETIME_S;
     let root = vec![".."; uri.path().matches('/').count() - 1].join("/");
-    let implied_incarnation = Some(database.get_incarnation().0)
-        .filter(|&number| number > 0 && service.catalog.get_cluster_version() < ProtocolVersion::V8);
-    let strong_url = match incarnation.or(implied_incarnation) {
+    let strong_url = match incarnation {
         None => format!("{root}/kv/{name}"),
         Some(incarnation) => format!("{root}/kv/{name}/incarnations/{incarnation}"),
     };

@@ -1,5 +1,6 @@
-//! The finalization of an upgrade from cluster version 7.
+//! The finalization of an upgrade, and the migration of a stopped cluster of version 7.
 
+use kuroshio_catalog::VersionRecord;
 use kuroshio_gateway::GatewayLimits;
 use kuroshio_proto::{Key, KeyPart, ProtocolVersion, UnknownReason};
 use reqwest::Method;
@@ -9,23 +10,23 @@ use crate::grpc::get_reason;
 use crate::harness::*;
 use crate::incarnations::fetch_status;
 use crate::local_cluster::NODE;
-use crate::successors::send_kv_write;
 
 pub async fn start_at_first_version() -> TestGateway {
     TestGateway::start_at_version(ProtocolVersion::FIRST, &["home"], GatewayLimits::default(), None).await
 }
 
-/// Makes the node report a program of version 8.
-fn start_reports(gateway: &TestGateway) {
+/// Runs the version task of the latest program on a data directory with the record `stored`.
+fn start_version_task(gateway: &TestGateway, stored: Option<VersionRecord>) {
     let catalog = gateway.catalog.clone();
-    tokio::spawn(
-        async move { catalog.follow_cluster_version(ProtocolVersion::V8, None, async |_| Ok(())).await },
-    );
+    tokio::spawn(async move {
+        catalog.follow_cluster_version(ProtocolVersion::LATEST, stored, async |_| Ok(())).await
+    });
 }
 
 #[tokio::test]
 async fn overtaken_finalization_does_not_report_the_earlier_version() {
-    let gateway = start_at_first_version().await;
+    let version = ProtocolVersion::LATEST.get_oldest_supported();
+    let gateway = TestGateway::start_at_version(version, &["home"], GatewayLimits::default(), None).await;
     let get_revision = || gateway.catalog.get_topology().cluster_version.revision;
     let report_key = Key::from_parts(&["version".into(), KeyPart::Bytes(NODE.0.to_be_bytes().into())]);
     let has_read_report = async || gateway.cluster.state.lock().system_read_keys.contains(&report_key);
@@ -39,36 +40,11 @@ async fn overtaken_finalization_does_not_report_the_earlier_version() {
         // A call that is overtaken before it reads the reports ends at an earlier check.
         wait_until("the report is read", &has_read_report).await;
     }
-    start_reports(&gateway);
-    assert_eq!(calls.pop().unwrap().await.unwrap().unwrap().cluster_version, ProtocolVersion::V8);
+    start_version_task(&gateway, None);
+    assert_eq!(calls.pop().unwrap().await.unwrap().unwrap().cluster_version, ProtocolVersion::LATEST);
     gateway.cluster.set_clock_frozen(false);
     let result = calls.pop().unwrap().await.unwrap();
     assert_eq!(get_reason(&result), Some(UnknownReason::Unavailable), "{result:?}");
-}
-
-#[tokio::test]
-async fn kv_url_without_an_incarnation_reaches_a_recreated_name_until_the_finalization() {
-    let gateway = start_at_first_version().await;
-    gateway.recreate_database().await;
-    for (path, expected_status) in
-        [("/kv/game", 200), ("/kv/game/incarnations/0", 409), ("/kv/game/incarnations/1", 200)]
-    {
-        assert_eq!(send_kv_write(&gateway, ADMIN_TOKEN, path).await.status(), expected_status, "{path}");
-    }
-    start_reports(&gateway);
-    gateway.catalog.finalize_upgrade().await.unwrap();
-    assert_eq!(send_kv_write(&gateway, ADMIN_TOKEN, "/kv/game").await.status(), 409);
-}
-
-/// See `journal/bugs/open/kv-write-follows-recreation-until-finalize.md`.
-#[tokio::test]
-#[should_panic(expected = "the re-sent write has applied in the successor")]
-async fn resent_kv_write_does_not_follow_a_recreation_before_the_finalization() {
-    let gateway = start_at_first_version().await;
-    assert_eq!(send_kv_write(&gateway, ADMIN_TOKEN, "/kv/game").await.status(), 200);
-    gateway.recreate_database().await;
-    let status = send_kv_write(&gateway, ADMIN_TOKEN, "/kv/game").await.status();
-    assert_ne!(status, 200, "the re-sent write has applied in the successor");
 }
 
 #[tokio::test]
@@ -86,8 +62,10 @@ async fn admin_token_from_before_version_8_implies_no_later_incarnation() {
         [409, 200]
     );
 
-    start_reports(&gateway);
-    assert_eq!(gateway.catalog.finalize_upgrade().await.unwrap().cluster_version, ProtocolVersion::V8);
+    assert_eq!(get_reason(&gateway.catalog.finalize_upgrade().await), Some(UnknownReason::Unavailable));
+    start_version_task(&gateway, Some(VersionRecord::from_founding_version(ProtocolVersion::LATEST)));
+    let is_migrated = async || gateway.catalog.get_cluster_version() == ProtocolVersion::LATEST;
+    wait_until("the migration has ended", is_migrated).await;
     let new_admin = gateway.create_token("game", "admin").await;
     for (token, suffix, expected_status) in [
         (&old_admin, "/commit", 409),

@@ -104,7 +104,7 @@ async fn first_start_after_an_upgrade_makes_shards_refuse_earlier_copies() {
 }
 
 #[tokio::test]
-async fn start_before_the_finalization_leaves_the_record_of_an_admin_token_unchanged() {
+async fn start_without_the_migration_leaves_the_record_of_an_admin_token_unchanged() {
     let gateway = start_at_first_version().await;
     gateway.recreate_database().await;
     let admin_token = gateway.create_token("game", "admin").await;

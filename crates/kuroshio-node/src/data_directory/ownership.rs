@@ -153,19 +153,25 @@ impl DataDirectory {
     /// Records the operator's statement that the content belongs to the stopped node of `config`. Content that names another
     /// cluster or node is still refused, here or at the start.
     pub fn adopt_content(config: &NodeConfig) -> Result<()> {
-        let (spec, path) = (config.load_spec()?, &config.data_directory);
-        let node = Topology::from_spec(&spec).find_node(&config.name).map(|record| record.spec.id);
-        let node =
-            node.with_context(|| format!("name {:?} is not in {}", config.name, config.spec_file.display()))?;
+        let path = &config.data_directory;
         ensure!(
             path.join(STORE_DIRECTORY).try_exists()?,
             "data_directory {} has no {STORE_DIRECTORY}",
             path.display()
         );
-        let owner = DiskOwner { cluster_id: config.cluster_id.clone(), node_name: config.name.clone() };
-        let directory = Self::open(path, owner, Some(node))?;
-        directory.verify_catalog_copy(node, &spec)?;
+        let (directory, node) = Self::open_own_directory(config, &config.load_spec()?)?;
         directory.claim_content(node)
+    }
+
+    /// Opens the directory of the node of `config`, and returns it with the id that `spec` gives that node.
+    pub(crate) fn open_own_directory(config: &NodeConfig, spec: &ClusterSpec) -> Result<(Self, NodeId)> {
+        let node = Topology::from_spec(spec).find_node(&config.name).map(|record| record.spec.id);
+        let node =
+            node.with_context(|| format!("name {:?} is not in {}", config.name, config.spec_file.display()))?;
+        let owner = DiskOwner { cluster_id: config.cluster_id.clone(), node_name: config.name.clone() };
+        let directory = Self::open(&config.data_directory, owner, Some(node))?;
+        directory.verify_catalog_copy(node, spec)?;
+        Ok((directory, node))
     }
 
     /// Writes the owner files. Call it after [`Self::verify_replicas`], and before a replica opens.

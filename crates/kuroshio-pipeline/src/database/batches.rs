@@ -479,7 +479,6 @@ impl Database {
             &self.evaluated.contents.purges,
             bundle.versionstamp,
             time,
-            context.config.cluster_version,
             &mut scan_work,
             &mut resolved.row_writes,
         );

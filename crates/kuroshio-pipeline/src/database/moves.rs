@@ -19,7 +19,7 @@ use bytes::Bytes;
 use kuroshio_admission::{DiskPriority, ENTRY_SPACE_FACTOR};
 use kuroshio_proto::{
     Forwarding, InvalidRequest, MoveAssignment, MoveChunk, MoveCursor, MoveStatus, MoveStep, Operation,
-    ProtocolVersion, Residence, Response, Route, SEQUENCES_PER_ACCEPTED_LOSS, ShardId, UnknownReason, codec,
+    Residence, Response, Route, SEQUENCES_PER_ACCEPTED_LOSS, ShardId, UnknownReason, codec,
 };
 use kuroshio_state::export::{ChunkRead, decode_export_history, validate_chunk};
 use kuroshio_state::format::descriptor::{Contents, DatabaseState, Descriptor, Header};
@@ -369,9 +369,7 @@ impl Database {
             &mut self.evaluated;
         if !header.is_moving() {
             *export_history = Default::default();
-        } else if header.has_move_log()
-            && (context.config.cluster_version >= ProtocolVersion::V8 || !export_history.is_empty())
-        {
+        } else if header.has_move_log() {
             export_history.record_batch(context.wide_epoch_id, *batch_count);
         }
     }

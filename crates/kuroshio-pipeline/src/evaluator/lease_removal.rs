@@ -10,7 +10,7 @@ use std::ops::Range;
 use kuroshio_proto::limits::{
     MAX_BOUND_BYTES, MAX_KEY_BYTES, MAX_POP_COUNT, MAX_PURGE_BYTES, MAX_PURGE_COUNT,
 };
-use kuroshio_proto::{Bundle, Key, KeyRange, ProtocolVersion, RejectionReason, iter_part_offsets, key};
+use kuroshio_proto::{Bundle, Key, KeyRange, RejectionReason, iter_part_offsets, key};
 use kuroshio_state::format::lease_key::{CLAIM_PART, matches_queue_key, parse_lease_depth};
 use kuroshio_state::format::row::Row;
 use kuroshio_state::work::OPERATION_NS;
@@ -64,9 +64,6 @@ impl<S: RowSource> Transaction<'_, S> {
         bundle: &Bundle,
         purged_range: &KeyRange,
     ) -> Result<(), Abort> {
-        if self.cluster_version < ProtocolVersion::V8 {
-            return Ok(());
-        }
         let ranges = Vec::from_iter(bundle.iter_erased_parts(purged_range));
         if ranges.is_empty() {
             return Ok(());

@@ -54,7 +54,6 @@ impl<S: RowSource> Transaction<'_, S> {
         compute_position: impl FnOnce(Option<Position>) -> Result<Option<Position>, RejectionReason>,
     ) -> Result<(), Abort> {
         self.prepare_score(prefix)?;
-        let cluster_version = self.cluster_version;
         let mut tree = RankTree::new(prefix, |key| -> Result<_, Abort> {
             self.scan_work.charge_work(OPERATION_NS + key.len() as u64)?;
             let Some(row) = self.get_live_row(key)? else { return Ok(None) };
@@ -71,7 +70,7 @@ impl<S: RowSource> Transaction<'_, S> {
         if new == old {
             return Ok(());
         }
-        let member_write = (build_member_key(prefix, member), new.map(|new| new.to_value(cluster_version)));
+        let member_write = (build_member_key(prefix, member), new.map(Position::to_value));
         let tree_writes = tree.move_member(member, old, new)?;
         if old.is_none() && self.get_live_row(&build_root_key(prefix))?.is_none() {
             self.require_absent_set(prefix)?;

@@ -1,7 +1,7 @@
 //! Answers each [`HeadRequest`] from memory, so an idle database is loaded only to store its closure.
 
 use kuroshio_proto::{
-    BackupPass, DatabaseHead, DatabaseId, ProtocolVersion, REVISIONS_PER_INCARNATION, Response, UnknownReason,
+    BackupPass, DatabaseHead, DatabaseId, REVISIONS_PER_INCARNATION, Response, UnknownReason,
 };
 use kuroshio_state::result_meter::encode_result;
 
@@ -52,7 +52,7 @@ impl Pipeline {
         let build_head = |id: &DatabaseId| {
             let head = self.find_head(*id)?;
             if head.is_deleted() {
-                return (self.context.config.cluster_version >= ProtocolVersion::V8).then_some(head);
+                return Some(head);
             }
             let uncommitted_time_ms =
                 self.databases.get(id).and_then(|database| database.find_uncommitted_time_ms());

@@ -1,6 +1,6 @@
 //! Records the creation and the commits of each batch in the [`Lineage`](kuroshio_proto::Lineage) of a tenant's database.
 
-use kuroshio_proto::{FeedPosition, ProtocolVersion};
+use kuroshio_proto::FeedPosition;
 
 use super::{Cut, FinalEffect, Sequencer};
 
@@ -8,10 +8,7 @@ impl Sequencer {
     /// `previous_event` is the last one before the batch of `cut`.
     pub(super) fn record_lineage(&mut self, previous_event: FeedPosition, cut: &Cut<'_>) {
         let (last_event, lineage) = (self.header.get_last_event(), &mut self.header.lineage);
-        // A lineage must have no gap, although this leader may not know of the finalization yet.
-        let is_recorded =
-            cut.context.config.cluster_version >= ProtocolVersion::V8 || *lineage != Default::default();
-        if !is_recorded || cut.database.is_system() {
+        if cut.database.is_system() {
             // A descriptor without a lineage cannot store it.
             self.header.last_deletion = None;
             return;

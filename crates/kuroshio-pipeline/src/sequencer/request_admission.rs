@@ -37,15 +37,6 @@ impl Sequencer {
         })
     }
 
-    /// Refuses the queued requests of a database whose route is unconfirmed. Its other inputs wait.
-    pub(super) fn refuse_queued_requests(&mut self, refusals: &mut Vec<(RequestIndex, Refusal)>) {
-        self.queue.retain(|(_, input)| {
-            let &Input::Request(index) = input else { return true };
-            refusals.push((index, Refusal::UnconfirmedRoute));
-            false
-        });
-    }
-
     /// Requeues a request that has to wait for the evaluation or the commit of earlier ones, or for disk space.
     fn admit_request(&mut self, index: RequestIndex, cut: &mut Cut<'_>) -> Result<CutStep, Refusal> {
         let request = &cut.requests[index];

@@ -2,10 +2,8 @@
 
 use bytes::Bytes;
 use kuroshio_proto::*;
-use kuroshio_state::format::layout::{KeySpace, Section, StoreView};
-use kuroshio_storage::{ReadMode, StateStore};
 
-use super::host::{Host, SHARD};
+use super::host::Host;
 use super::scenarios::{DATABASE, build_add, build_changes, get_unknown_reason, start_host};
 use crate::PipelineConfig;
 
@@ -145,8 +143,8 @@ fn reclaim_departed_database(host: &mut Host) {
 #[test]
 fn creation_after_a_reclaimed_departure_continues_above_the_lost_copy() {
     for initial_sequence in [0, 1 << 52] {
-        let config = PipelineConfig { cluster_version: ProtocolVersion::V8, ..Default::default() };
-        let mut host = start_host(config, DatabaseSettings { initial_sequence, ..Default::default() });
+        let mut host =
+            start_host(Default::default(), DatabaseSettings { initial_sequence, ..Default::default() });
         commit_addition(&mut host, DATABASE);
         // The departed copy continues after this skip, which its last commit does not show.
         let loss_count = u64::from(initial_sequence == 0);
@@ -166,8 +164,7 @@ fn creation_after_a_reclaimed_departure_continues_above_the_lost_copy() {
 
 #[test]
 fn import_begins_after_a_reclaimed_departure() {
-    let config = PipelineConfig { cluster_version: ProtocolVersion::V8, ..Default::default() };
-    let mut host = start_host(config, Default::default());
+    let mut host = start_host(Default::default(), Default::default());
     commit_addition(&mut host, DATABASE);
     reclaim_departed_database(&mut host);
     host.run_until_idle();
@@ -178,21 +175,6 @@ fn import_begins_after_a_reclaimed_departure() {
         matches!(&response, Response::Move(status) if matches!(status.residence, Residence::Importing { .. })),
         "{response:?}"
     );
-}
-
-#[test]
-fn descriptor_has_a_lineage_only_from_cluster_version_8() {
-    for (cluster_version, expected_version) in [(ProtocolVersion::FIRST, 6), (ProtocolVersion::V8, 7)] {
-        let mut host =
-            start_host(PipelineConfig { cluster_version, ..Default::default() }, Default::default());
-        let step = MoveStep::BeginExport { target: ShardId(99) };
-        call_database(&mut host, DATABASE, Operation::Move { generation: 1, step });
-        commit_addition(&mut host, DATABASE);
-        let snapshot = host.replica.store.take_snapshot();
-        let key_space = KeySpace { shard: SHARD, database: DATABASE };
-        let view = StoreView { snapshot: &*snapshot, key_space, mode: ReadMode::Blocking };
-        assert_eq!(view.get_record(Section::Descriptor, &[]).unwrap().unwrap()[0], expected_version);
-    }
 }
 
 #[test]
@@ -239,8 +221,8 @@ fn versionstamp_of_an_unnoticed_loss_fails_its_check_in_an_epoch_with_the_same_i
     assert_eq!(commit_bundle(&mut resumed, checks, 3), None, "the lost versionstamp has passed");
 }
 
-fn start_overridden_host(cluster_version: ProtocolVersion) -> Host {
-    let config = PipelineConfig { cluster_version, has_route_confirmation: true, ..Default::default() };
+fn start_overridden_host() -> Host {
+    let config = PipelineConfig { has_route_confirmation: true, ..Default::default() };
     let mut host = start_host(config, DatabaseSettings::default());
     accept_loss(&mut host);
     host
@@ -263,8 +245,8 @@ fn answer_confirmation(host: &mut Host, is_confirmed: bool) {
 }
 
 #[test]
-fn database_awaits_the_catalog_after_a_loss_although_the_known_cluster_version_is_7() {
-    let mut host = start_overridden_host(ProtocolVersion::FIRST);
+fn database_awaits_the_catalog_after_a_loss_in_each_epoch() {
+    let mut host = start_overridden_host();
     for is_confirmed in [false, true] {
         host.change_epoch(0);
         assert_eq!(probe_access(&mut host), [false; 2]);
@@ -276,7 +258,7 @@ fn database_awaits_the_catalog_after_a_loss_although_the_known_cluster_version_i
 
 #[test]
 fn database_serves_only_reads_without_the_catalog_until_that_routes_it_elsewhere() {
-    let mut host = start_overridden_host(ProtocolVersion::V8);
+    let mut host = start_overridden_host();
     host.pipeline.permit_unconfirmed_reads([NEW_DATABASE].into());
     assert_eq!(probe_access(&mut host), [false; 2]);
     host.pipeline.permit_unconfirmed_reads([DATABASE].into());
@@ -287,11 +269,7 @@ fn database_serves_only_reads_without_the_catalog_until_that_routes_it_elsewhere
 
 #[test]
 fn database_refuses_reads_and_commits_after_a_loss_until_its_route_is_confirmed() {
-    let config = PipelineConfig {
-        cluster_version: ProtocolVersion::V8,
-        has_route_confirmation: true,
-        ..Default::default()
-    };
+    let config = PipelineConfig { has_route_confirmation: true, ..Default::default() };
     let mut host = start_host(config, DatabaseSettings::default());
     accept_loss(&mut host);
     for is_confirmed in [false, true] {

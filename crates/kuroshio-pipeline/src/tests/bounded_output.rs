@@ -53,8 +53,7 @@ fn build_tallest_tree(prefix: &Key, padding_bytes: usize) -> Vec<Mutation> {
     let rows = rows.into_iter().map(|(row, content)| {
         (prefix.append_bytes(&key!["$rank", BigInt::from(row)]), Value::Bytes(content.into()))
     });
-    let rows =
-        rows.chain([(build_member_key(prefix, &Member::new(0)), OLD_POSITION.to_value(ProtocolVersion::V8))]);
+    let rows = rows.chain([(build_member_key(prefix, &Member::new(0)), OLD_POSITION.to_value())]);
     rows.map(|(key, value)| Mutation::Set { key, value, expiry: None }).collect()
 }
 

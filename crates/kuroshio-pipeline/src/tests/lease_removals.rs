@@ -14,8 +14,8 @@ use crate::PipelineConfig;
 
 const LEASE_MS: u64 = 1000;
 
-fn start_versioned_host(cluster_version: ProtocolVersion) -> Host {
-    start_host(PipelineConfig { cluster_version, ..PipelineConfig::default() }, DatabaseSettings::default())
+fn start_default_host() -> Host {
+    start_host(PipelineConfig::default(), DatabaseSettings::default())
 }
 
 fn build_claim(prefix: Key, count: u32) -> Mutation {
@@ -53,32 +53,17 @@ fn count_leases(host: &mut Host) -> usize {
 
 #[test]
 fn purge_and_erasure_remove_the_claimed_entries_of_their_range() {
-    for (cluster_version, expected_count) in [(ProtocolVersion::FIRST, 1), (ProtocolVersion::V8, 0)] {
-        let mut host = start_versioned_host(cluster_version);
-        create_leases(&mut host, &key!["player"], 1);
-        let mutations = build_purge_and_erasure(KeyRange::from_prefix(&key!["player"]));
-        for mutation in &mutations {
-            host.execute_mutations(vec![mutation.clone()]).unwrap();
-        }
-        assert_eq!(count_leases(&mut host), 1, "a purge or an erasure alone has removed a lease");
-        host.execute_mutations(mutations).unwrap();
-        host.advance_time(60_000);
-        let results = host.execute_mutations(vec![build_claim(key!["player"], 1)]).unwrap();
-        assert!(
-            matches!(&results[0], MutationResult::Entries(entries) if entries.len() == expected_count),
-            "results are {results:?} with cluster_version {cluster_version}"
-        );
-    }
-}
-
-/// A known issue: see `journal/bugs/open/purge-leaves-claimed-entries-until-finalize.md`.
-#[test]
-#[should_panic(expected = "a claimed entry has outlived its range")]
-fn purge_and_erasure_remove_claimed_entries_before_the_finalization() {
-    let mut host = start_versioned_host(ProtocolVersion::FIRST);
+    let mut host = start_default_host();
     create_leases(&mut host, &key!["player"], 1);
-    host.execute_mutations(build_purge_and_erasure(KeyRange::from_prefix(&key!["player"]))).unwrap();
-    assert_eq!(count_leases(&mut host), 0, "a claimed entry has outlived its range");
+    let mutations = build_purge_and_erasure(KeyRange::from_prefix(&key!["player"]));
+    for mutation in &mutations {
+        host.execute_mutations(vec![mutation.clone()]).unwrap();
+    }
+    assert_eq!(count_leases(&mut host), 1, "a purge or an erasure alone has removed a lease");
+    host.execute_mutations(mutations).unwrap();
+    host.advance_time(60_000);
+    let results = host.execute_mutations(vec![build_claim(key!["player"], 1)]).unwrap();
+    assert_eq!(results, [MutationResult::Entries(Vec::new())]);
 }
 
 /// Returns up to `max_part_count` parts, of which one is a byte prefix of another.
@@ -103,7 +88,7 @@ fn generate_range(random: &mut StdRng) -> KeyRange {
 fn removed_leases_equal_those_of_the_model_for_any_bounds_and_depths() {
     let (mut removed_count, mut remaining_count) = (0, 0);
     for seed in 0..300 {
-        let (mut random, mut host) = (StdRng::seed_from_u64(seed), start_versioned_host(ProtocolVersion::V8));
+        let (mut random, mut host) = (StdRng::seed_from_u64(seed), start_default_host());
         for _ in 0..20 {
             let prefix = generate_key(&mut random, 3);
             let keys =
@@ -146,7 +131,7 @@ fn removed_leases_equal_those_of_the_model_for_any_bounds_and_depths() {
 
 #[test]
 fn any_number_of_leases_of_covered_queues_is_purged_and_later_claims_stay() {
-    let mut host = start_versioned_host(ProtocolVersion::V8);
+    let mut host = start_default_host();
     create_leases(&mut host, &key!["player", 42, "inbox"], 2 * MAX_RANGE_KEY_COUNT);
     for player in 41..=43 {
         create_leases(&mut host, &key!["player", player], 2);
@@ -183,7 +168,7 @@ fn any_number_of_leases_of_covered_queues_is_purged_and_later_claims_stay() {
 
 #[test]
 fn bundle_with_the_most_ranges_removes_the_leases_of_each_at_every_depth() {
-    let mut host = start_versioned_host(ProtocolVersion::V8);
+    let mut host = start_default_host();
     let player_count = MAX_PURGE_COUNT as u32 / 2;
     create_leases(&mut host, &key!["player"], 1000);
     for player in 0..player_count {
@@ -201,7 +186,7 @@ fn bundle_with_the_most_ranges_removes_the_leases_of_each_at_every_depth() {
 
 #[test]
 fn rounds_of_fetches_do_not_grow_with_the_number_of_depths() {
-    let mut host = start_versioned_host(ProtocolVersion::V8);
+    let mut host = start_default_host();
     let (mut prefix, depth_count) = (key!["player"], 100);
     for _ in 0..depth_count {
         // No fetch reads ahead past the leases of one depth.
@@ -221,7 +206,7 @@ fn rounds_of_fetches_do_not_grow_with_the_number_of_depths() {
 
 #[test]
 fn divided_queue_with_too_many_leases_rejects_the_bundle() {
-    let mut host = start_versioned_host(ProtocolVersion::V8);
+    let mut host = start_default_host();
     create_leases(&mut host, &key!["player"], MAX_RANGE_KEY_COUNT + 1);
     let mutations = build_purge_and_erasure(build_index_range("player", 42, 43));
     assert_eq!(host.execute_mutations(mutations.clone()), Err(RejectionReason::ResultTooLarge));

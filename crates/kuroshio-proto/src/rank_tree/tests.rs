@@ -32,9 +32,8 @@ impl Fixture {
         let written_bytes: usize =
             writes.iter().map(|(_, value)| 1000 + value.as_ref().map_or(0, Value::get_size_bytes)).sum();
         assert!(written_bytes <= compute_max_written_bytes(1000, new.is_some()));
-        for (key, value) in writes
-            .into_iter()
-            .chain([(build_member_key(&prefix, member), new.map(|new| new.to_value(ProtocolVersion::V8)))])
+        for (key, value) in
+            writes.into_iter().chain([(build_member_key(&prefix, member), new.map(Position::to_value))])
         {
             self.rows.remove(&key[..]);
             self.rows.extend(value.map(|value| (key.to_vec(), value)));
@@ -106,14 +105,13 @@ fn rising_scores_leave_no_rows_behind() {
 }
 
 #[test]
-fn member_row_is_canonical_from_version_8_and_is_read_in_both_forms() {
+fn member_row_is_canonical_and_is_read_in_both_forms() {
     let (prefix, member) = (key!["board"], Member::new(1));
     for sequence in [1, 10_u64.pow(18), 12 * 10_u64.pow(17), 4 * 10_u64.pow(18), u64::MAX] {
         let position = Position::new(7, sequence, 0);
         let text = format!(r#"{{"order":{sequence}000,"score":7}}"#);
         let canonical = Value::from_json_text(&text).unwrap();
-        assert_eq!(position.to_value(ProtocolVersion::FIRST), Value::Json(text.clone().into()));
-        assert_eq!(position.to_value(ProtocolVersion::V8), canonical);
+        assert_eq!(position.to_value(), canonical);
         for value in [Value::Json(text.into()), canonical] {
             let mut tree = RankTree::new(&prefix, |_| Ok::<_, DamagedSet>(Some(value.clone())));
             assert_eq!(tree.get_position(&member), Ok(Some(position)));

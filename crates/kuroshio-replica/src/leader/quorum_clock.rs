@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use kuroshio_pipeline::QuorumTime;
-use kuroshio_proto::{ClockState, MAX_TTL_EXTENSION_MS, Now, ProtocolVersion};
+use kuroshio_proto::{ClockState, MAX_TTL_EXTENSION_MS, Now};
 
 use super::Leader;
 use super::replication::Peer;
@@ -148,15 +148,8 @@ impl Leader {
     pub(super) fn narrow_round_bounds(&mut self, context: &Context, last_round: u64) {
         let (answered_round, now) = (self.find_answered_round(context), context.clock.now);
         let own_limit_ms = if now.state == ClockState::Disputed { 0 } else { now.get_later_time_ms() };
-        // Before version 8 no follower reports a dispute. So each may share the leader's, and its pending step counts only as far
-        // as the leader's clocks have made it too.
-        let get_supported_limit_ms = |reading: ClockReading| match context.config.pipeline.cluster_version {
-            version if version >= ProtocolVersion::V8 => {
-                (!reading.is_disputed).then_some(reading.later_time_ms)
-            }
-            _ if now.state == ClockState::Disputed || reading.is_disputed => None,
-            _ => Some(reading.later_time_ms.min(reading.wall_ms.max(own_limit_ms))),
-        };
+        let get_supported_limit_ms =
+            |reading: ClockReading| (!reading.is_disputed).then_some(reading.later_time_ms);
         let mut rounds = std::mem::take(&mut self.quorum_clock.rounds);
         let first_index =
             rounds.partition_point(|(bounds, _)| bounds.round <= self.quorum_clock.completed.round);

@@ -104,9 +104,8 @@ fn ttl_counts_from_the_commit_time_if_the_only_two_clocks_differ_slightly() {
     }
 }
 
-/// At the harness's cluster version, followers cannot report a dispute.
 #[test]
-fn leader_with_a_disputed_clock_refuses_a_ttl_before_cluster_version_8() {
+fn leader_refuses_a_ttl_while_all_clocks_are_disputed() {
     let mut cluster = start_cluster(MS);
     cluster.clock_state = ClockState::Disputed;
     cluster.run_for(SECOND);

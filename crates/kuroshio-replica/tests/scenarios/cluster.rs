@@ -230,17 +230,6 @@ impl Cluster {
         Now { monotonic_us: self.time_us, wall_ms, state: self.clock_state, ..Now::default() }
     }
 
-    /// Activates cluster version 8 on all nodes, also for their later starts.
-    pub fn finalize_version(&mut self) {
-        Arc::make_mut(&mut self.view.topology).cluster_version.active = ProtocolVersion::V8;
-        for index in 0..self.nodes.len() {
-            let view = self.view.clone();
-            if self.is_running(index) {
-                self.update_core(index, |core, now, outputs| drop(core.apply_topology(now, view, outputs)));
-            }
-        }
-    }
-
     pub fn start_node(&mut self, index: usize) {
         let options = LogOptions { segment_bytes: 64 << 10, ..LogOptions::default() };
         let (node, adjust_config, round_trip_us) =

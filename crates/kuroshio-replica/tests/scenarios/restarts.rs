@@ -218,7 +218,8 @@ fn overridden_leader_without_a_quorum_does_not_end_the_history_of_the_override()
     cluster.power_off(1);
     cluster.blocked_links.clear();
     cluster.run_for(10 * SECOND);
-    assert_eq!([0, 2].map(|index| cluster.get_status(index).role), [Role::Joining, Role::Leader]);
+    // Node 0 keeps its vote, because the history of the override lacks its commits.
+    assert_eq!([0, 2].map(|index| cluster.get_status(index).role), [Role::Candidate, Role::Leader]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Voters without a leader that meet another history, at cluster version 8.
+//! Voters without a leader that meet another history.
 
 use kuroshio_proto::{RequestError, UnknownReason};
 use kuroshio_replica::Role;
@@ -20,7 +20,6 @@ fn is_commit_refused(cluster: &mut Cluster, side: [usize; 2]) -> bool {
 fn absent_nodes_without_a_leader_keep_their_votes_and_commits() {
     for (partition_us, is_restarted) in [(SECOND, false), (15 * SECOND, false), (15 * SECOND, true)] {
         let mut cluster = build_two_histories(partition_us, &[2, 3, 0], |_| {});
-        cluster.finalize_version();
         cluster.power_off(1);
         cluster.run_for(10 * SECOND);
         if is_restarted {
@@ -45,7 +44,6 @@ fn absent_nodes_without_a_leader_keep_their_votes_and_commits() {
 fn absent_nodes_without_further_commits_join_the_history_of_the_override() {
     for has_second_voter in [false, true] {
         let mut cluster = build_stopped_shard(1);
-        cluster.finalize_version();
         if has_second_voter {
             build_history(&mut cluster, 1, [0, 1], 2);
             start_nodes(&mut cluster, &[0, 2, 1]);
@@ -61,7 +59,6 @@ fn absent_nodes_without_further_commits_join_the_history_of_the_override() {
 fn resumed_quorum_without_a_leader_does_not_yield_to_an_abandoned_override() {
     for seed in SEEDS {
         let mut cluster = build_stopped_shard(seed);
-        cluster.finalize_version();
         override_other_nodes(&mut cluster, 0);
         // These changes raise its version above any that the quorum reaches.
         (1..=3).for_each(|revision| _ = cluster.set_members(revision, &[0, 1, 2]).unwrap());
@@ -90,7 +87,6 @@ fn resumed_quorum_without_a_leader_does_not_yield_to_an_abandoned_override() {
 fn history_refuses_commits_while_that_of_a_separate_override_has_no_leader() {
     for seed in SEEDS {
         let mut cluster = build_stopped_shard(seed);
-        cluster.finalize_version();
         build_history(&mut cluster, 1, [0, 3], 1);
         build_history(&mut cluster, 1, [1, 4], 0);
         start_nodes(&mut cluster, &[0, 3, 1]);
@@ -105,7 +101,6 @@ fn history_refuses_commits_while_that_of_a_separate_override_has_no_leader() {
 #[test]
 fn histories_of_one_generation_with_separate_voters_are_both_kept() {
     let mut cluster = build_stopped_shard(1);
-    cluster.finalize_version();
     build_history(&mut cluster, 1, [0, 3], 1);
     let images = [0, 3].map(|index| (index, cluster.copy_disk(index)));
     [1, 4].into_iter().for_each(|index| cluster.erase_disk(index));
@@ -123,16 +118,4 @@ fn histories_of_one_generation_with_separate_voters_are_both_kept() {
     cluster.run_for(10 * SECOND);
     assert!(cluster.is_ready(&[0, 3]) && cluster.is_ready(&[1, 4]), "a voter with commits was retired");
     assert_eq!([[0, 3], [1, 4]].map(|side| is_commit_refused(&mut cluster, side)), [true; 2]);
-}
-
-/// An open bug: see `journal/bugs/open/leaderless-voters-yield-before-finalization.md`.
-#[test]
-#[should_panic(expected = "a voter with acknowledged commits was retired")]
-fn absent_node_without_a_leader_keeps_its_vote_before_the_finalization() {
-    let mut cluster = build_two_histories(SECOND, &[2, 3, 0], |_| {});
-    cluster.power_off(1);
-    cluster.run_for(10 * SECOND);
-    cluster.blocked_links.clear();
-    cluster.run_for(30 * SECOND);
-    assert!(!cluster.get_status(0).lacks_vote, "a voter with acknowledged commits was retired");
 }

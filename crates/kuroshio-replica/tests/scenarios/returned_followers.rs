@@ -35,7 +35,6 @@ fn assert_log_kept(cluster: &Cluster, index: usize, expected: EntryPosition) {
 /// erased leader. Asserts that the returned follower still has the log of that commit.
 fn lose_commit_with_a_sole_survivor(delay_us: u64) {
     let (mut cluster, [leader, follower, survivor]) = start_shard(1);
-    cluster.finalize_version();
     stop_nodes(&mut cluster, &[survivor]);
     cluster.commit_once();
     cluster.run_for(delay_us);
@@ -114,7 +113,6 @@ fn follower_that_returns_after_its_replacement_keeps_a_lost_commit() {
         start_nodes(&mut cluster, &[follower]);
         assert_log_kept(&cluster, follower, last);
         cluster.kill_node(follower);
-        cluster.finalize_version();
     }
 }
 
@@ -133,7 +131,6 @@ fn replaced_follower_without_a_lost_commit_deletes_its_data() {
     let (mut cluster, [leader, voter, follower], _) = resume_quorum_from_old_disks(1, false);
     cluster.set_members(1, &[leader, voter, 3]).unwrap();
     cluster.wait_until_ready(&[leader, voter, 3]);
-    cluster.finalize_version();
     cluster.start_node(follower);
     cluster.wait_until(|cluster| cluster.list_store_items(follower).is_empty());
 }
@@ -189,11 +186,8 @@ fn block_links(cluster: &mut Cluster, index: usize, others: &[usize]) {
 
 #[test]
 fn replaced_follower_keeps_a_lost_commit_if_a_tombstone_reports_its_removal() {
-    for (has_lost_commit, is_finalized) in [(true, false), (true, true), (false, true)] {
+    for has_lost_commit in [true, false] {
         let (mut cluster, [leader, voter, follower], last) = resume_quorum_from_old_disks(1, has_lost_commit);
-        if is_finalized {
-            cluster.finalize_version();
-        }
         cluster.set_members(1, &[leader, 3, 4]).unwrap();
         cluster.wait_until(|cluster| cluster.find_replica(voter).is_none());
         block_links(&mut cluster, follower, &[leader, 3, 4]);
@@ -210,11 +204,8 @@ fn replaced_follower_keeps_a_lost_commit_if_a_tombstone_reports_its_removal() {
 
 /// Overrides the third voter on two images that lack the last commit, which no watermark shows, and replaces it. It stops
 /// `delay_us` after that commit. Asserts that it still has the log after its return.
-fn lose_commit_on_images(delay_us: u64, restart_count: usize, is_finalized: bool) {
+fn lose_commit_on_images(delay_us: u64, restart_count: usize) {
     let (mut cluster, [leader, voter, follower]) = start_shard(1);
-    if is_finalized {
-        cluster.finalize_version();
-    }
     cluster.run_for(2 * SECOND);
     let images = [leader, voter].map(|index| (index, cluster.copy_disk(index)));
     for _ in 0..restart_count {
@@ -249,53 +240,40 @@ fn resume_without_watermarks(cluster: &mut Cluster, voters: &[usize], absent: &[
 fn replaced_follower_keeps_a_commit_that_images_have_lost() {
     // After the restarts, the lost history has a higher term than the shard.
     for restart_count in [0, 8] {
-        lose_commit_on_images(2 * SECOND, restart_count, true);
+        lose_commit_on_images(2 * SECOND, restart_count);
     }
-}
-
-/// An open bug: see `journal/bugs/open/replaced-node-deletes-unnoticed-loss.md`.
-#[test]
-#[should_panic(expected = "the only copy of an acknowledged commit was deleted")]
-fn replaced_follower_keeps_a_commit_that_images_have_lost_before_the_finalization() {
-    lose_commit_on_images(2 * SECOND, 0, false);
 }
 
 /// An open bug: see `journal/bugs/open/replaced-node-deletes-unnoticed-loss.md`.
 #[test]
 #[should_panic(expected = "the only copy of an acknowledged commit was deleted")]
 fn replaced_follower_keeps_a_commit_that_images_have_lost_and_it_had_only_appended() {
-    lose_commit_on_images(0, 0, true);
+    lose_commit_on_images(0, 0);
 }
 
 #[test]
 fn replaced_leader_with_an_uncommitted_entry_deletes_its_data_after_skipped_terms() {
-    for is_finalized in [false, true] {
-        let (mut cluster, [leader, first, second]) = start_shard(1);
-        if is_finalized {
-            cluster.finalize_version();
-        }
-        stop_nodes(&mut cluster, &[first, second]);
-        let last = get_last_position(&cluster, leader);
-        cluster.send_commit(leader);
-        cluster.run_for(20 * MS);
-        assert!(get_last_position(&cluster, leader) > last);
-        cluster.kill_node(leader);
-        resume_without_watermarks(&mut cluster, &[first, second], &[leader]);
-        cluster.set_members(1, &[first, 3, 4]).unwrap();
-        cluster.wait_until(|cluster| cluster.find_replica(second).is_none());
-        block_links(&mut cluster, leader, &[first, 3, 4]);
-        start_nodes(&mut cluster, &[leader]);
-        assert!(!cluster.get_status(leader).retains_overridden_data);
-        cluster.blocked_links.clear();
-        cluster.run_for(2 * SECOND);
-        assert!(cluster.find_replica(leader).is_none(), "is_finalized is {is_finalized}");
-    }
+    let (mut cluster, [leader, first, second]) = start_shard(1);
+    stop_nodes(&mut cluster, &[first, second]);
+    let last = get_last_position(&cluster, leader);
+    cluster.send_commit(leader);
+    cluster.run_for(20 * MS);
+    assert!(get_last_position(&cluster, leader) > last);
+    cluster.kill_node(leader);
+    resume_without_watermarks(&mut cluster, &[first, second], &[leader]);
+    cluster.set_members(1, &[first, 3, 4]).unwrap();
+    cluster.wait_until(|cluster| cluster.find_replica(second).is_none());
+    block_links(&mut cluster, leader, &[first, 3, 4]);
+    start_nodes(&mut cluster, &[leader]);
+    assert!(!cluster.get_status(leader).retains_overridden_data);
+    cluster.blocked_links.clear();
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.find_replica(leader).is_none());
 }
 
 #[test]
 fn replaced_follower_reports_no_override_while_it_waits_for_the_leader_after_skipped_terms() {
     let (mut cluster, [first, second, follower]) = start_shard(1);
-    cluster.finalize_version();
     stop_nodes(&mut cluster, &[follower, first, second]);
     resume_without_watermarks(&mut cluster, &[first, second], &[follower]);
     cluster.set_members(1, &[first, second, 3]).unwrap();
@@ -346,7 +324,6 @@ fn replace_follower_and_truncate(
         cluster.start_node(index);
         cluster.wait_until_ready(&voters);
     }
-    cluster.finalize_version();
     (cluster, voters, follower, last)
 }
 

@@ -1,7 +1,7 @@
 //! Two histories of a shard that meet after an override of nodes that were only cut off.
 
-use kuroshio_proto::{Operation, ProtocolVersion, Response, ShardOperation};
-use kuroshio_replica::{CatalogView, ReplicaConfig, Role};
+use kuroshio_proto::{Operation, Response, ShardOperation};
+use kuroshio_replica::{ReplicaConfig, Role};
 
 use crate::cluster::*;
 use crate::restarts::override_beside_a_live_quorum;
@@ -94,26 +94,15 @@ fn history_without_a_quorum_keeps_its_data() {
         cluster.run_for(10 * SECOND);
         let last_index = cluster.get_status(0).last_index;
         cluster.blocked_links.clear();
-        // Only a voter below cluster version 8 yields to a history that lacks its commits.
-        cluster.wait_until(|cluster| cluster.get_status(0).role == Role::Joining);
         // The later history first invites node 0, and then excludes it.
         for revision in 2..5 {
-            enable_history_queries(&mut cluster, 0);
             cluster.run_for(10 * SECOND);
             let status = cluster.get_status(0);
-            assert_eq!(
-                (status.role, status.retains_overridden_data, status.last_index),
-                (Role::Joining, true, last_index)
-            );
+            assert_eq!((status.lacks_vote, status.last_index), (false, last_index));
             cluster.set_members(revision, &[2, 3]).unwrap();
             cluster.restart_node(0);
         }
     }
-}
-
-fn enable_history_queries(cluster: &mut Cluster, index: usize) {
-    let view = CatalogView { cluster_version: ProtocolVersion::V8, ..CatalogView::default() };
-    cluster.call_replica(index, move |replica, _| replica.set_catalog_view(view));
 }
 
 #[test]
@@ -128,13 +117,12 @@ fn overridden_replica_is_deleted_once_the_leader_has_confirmed_its_log() {
     cluster.set_members(1, &[2, 3, 4]).unwrap();
     cluster.wait_until_ready(&[2, 3, 4]);
     cluster.start_node(0);
-    cluster.run_for(5 * SECOND);
-    assert!(cluster.get_status(0).retains_overridden_data);
-    enable_history_queries(&mut cluster, 0);
-    cluster.wait_until(|cluster| cluster.list_store_items(0).is_empty());
+    cluster.wait_until(|cluster| cluster.get_status(0).retains_overridden_data);
+    cluster.wait_until(|cluster| cluster.find_replica(0).is_none());
+    assert!(cluster.list_store_items(0).is_empty());
 }
 
-/// A replica without a leader adopts a higher version, as every replica of protocol version 7 does.
+/// A replica without a leader adopts a higher version.
 #[test]
 fn sole_voter_has_no_higher_version_than_a_quorum_that_has_removed_it() {
     let mut cluster = override_beside_a_live_quorum(3, 15 * SECOND, |_| {});

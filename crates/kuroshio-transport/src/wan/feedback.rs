@@ -1,5 +1,5 @@
 //! The reliable messages between the two sessions of a connection. Each side writes to a bidirectional stream that it has
-//! opened. A peer of protocol version 7 permits no such stream, so it receives none of them.
+//! opened.
 //!
 //! Each message is a frame with a kind byte and big-endian `u64` fields.
 
@@ -60,17 +60,18 @@ impl Feedback {
 }
 
 pub(super) struct FeedbackStreams {
-    outgoing_id: Option<StreamId>,
+    outgoing_id: StreamId,
     incoming: IncomingStreams,
 }
 
 impl FeedbackStreams {
-    pub fn new(connection: &mut Connection) -> Self {
-        Self { outgoing_id: connection.streams().open(Dir::Bi), incoming: IncomingStreams::new(Dir::Bi) }
-    }
-
-    pub fn is_supported(&self) -> bool {
-        self.outgoing_id.is_some()
+    pub fn new(connection: &mut Connection) -> Result<Self, ConnectionError> {
+        let outgoing_id = connection.streams().open(Dir::Bi).ok_or(ConnectionError::InvalidField {
+            field: "max_concurrent_bidi_streams",
+            value: 0,
+            expected: "at least 1",
+        })?;
+        Ok(Self { outgoing_id, incoming: IncomingStreams::new(Dir::Bi) })
     }
 
     /// Writes `feedback` ahead of all other streams. A side has one query at a time, so the stream's window suffices.
@@ -79,12 +80,11 @@ impl FeedbackStreams {
         connection: &mut Connection,
         feedback: &Feedback,
     ) -> Result<(), ConnectionError> {
-        let Some(id) = self.outgoing_id else { return Ok(()) };
         let message = feedback.encode_message();
         let frame = [&encode_frame_header(&message)[..], &message].concat();
         // The other streams set their limit before each write.
         connection.set_send_window(u64::MAX);
-        let mut stream = connection.send_stream(id);
+        let mut stream = connection.send_stream(self.outgoing_id);
         stream.set_priority(i32::MAX).map_err(|_| ConnectionError::Closed)?;
         if stream.write(&frame) == Ok(frame.len()) { Ok(()) } else { Err(ConnectionError::Closed) }
     }

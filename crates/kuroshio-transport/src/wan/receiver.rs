@@ -18,7 +18,7 @@ use crate::error::{ConnectionError, validate_field};
 
 const PENDING_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_PENDING_COUNT: usize = 8192;
-/// A sender of protocol version 7 never asks for a report.
+/// Bounds the memory of the ranges while the sender asks for no report.
 const MAX_LOST_RANGE_COUNT: usize = 16_384;
 const MAX_FRAGMENT_MEMORY_BYTES: usize = 16 << 20;
 /// The memory accounted for a fragment: it retains the buffer of its packet, whatever its own length.

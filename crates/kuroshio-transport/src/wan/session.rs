@@ -97,7 +97,7 @@ impl Session {
             datagram_bytes,
             "at least 1000",
         )?;
-        let feedback = FeedbackStreams::new(connection);
+        let feedback = FeedbackStreams::new(connection)?;
         feedback.write_feedback(connection, &Feedback::ProcessId(context.process_id))?;
         peer.state.lock().status.rtt = connection.rtt();
         let was_peer_connected = peer.state.lock().status.is_connected;
@@ -318,11 +318,7 @@ impl Session {
 
     /// Retains the new units, and asks the peer for a report if one is due.
     fn query_losses(&mut self, now: Instant, connection: &mut Connection) -> Result<(), ConnectionError> {
-        let new_units = self.sender.new_units.drain(..);
-        if !self.feedback.is_supported() {
-            return Ok(());
-        }
-        self.retained_units.add_units(now, new_units);
+        self.retained_units.add_units(now, self.sender.new_units.drain(..));
         let statistics = connection.stats();
         let counts = SendCounts {
             submitted_datagram_count: self.submitted_datagram_count,

@@ -106,10 +106,7 @@ pub async fn retire_region(session: &mut Session, arguments: &RetirementArgument
         print_message!("Kept by the other shard of its move, possibly without its last commits: {database}");
     }
     if moving.difference(&outgoing).any(|database| lost.contains(database)) {
-        print_message!(
-            "A database that was moving to region {name} returns if its source still has it. During an upgrade, that \
-             needs `kuroshio cluster finalize`."
-        );
+        print_message!("A database that was moving to region {name} returns if its source still has it.");
     }
     let moves = stream::iter(&surviving).map(async |database| {
         let result = move_database(&client, database, name, new_home).await;

@@ -10,9 +10,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use kuroshio_catalog::{NodeSpec, RegionSpec};
 use kuroshio_client::{ClusterFile, ClusterNode};
-use kuroshio_node::MIN_MEMORY_MIB;
 use kuroshio_node::files::{read_toml_file, write_private_file};
-use kuroshio_proto::{DiskId, NodeId, RegionId};
+use kuroshio_node::{MIN_MEMORY_MIB, NodeConfig, migrate_directories};
+use kuroshio_progress::print_notice;
+use kuroshio_proto::{DiskId, NodeId, ProtocolVersion, RegionId};
 
 use crate::founding::{
     CLUSTER_FILE, CONFIG_FILE, DATA_DIRECTORY, Founding, NodeSettings, choose_event_loop_count,
@@ -84,6 +85,17 @@ pub fn describe_local_node(directory: &Path, node: &mut ClusterNode) -> Result<(
         [std::env::current_exe()?, node_directory.join(CONFIG_FILE)].map(|path| path.display().to_string());
     node.data_directory = Some(node_directory.join(DATA_DIRECTORY));
     node.command = Some(vec![program, "node".into(), "--config".into(), config_path]);
+    Ok(())
+}
+
+/// The lock of each data directory proves that all `nodes` have stopped, so no operator has to confirm that.
+fn migrate_nodes(directory: &Path, nodes: &[NodeSpec]) -> Result<()> {
+    let load_config =
+        |node: &NodeSpec| NodeConfig::load_file(&get_node_directory(directory, &node.name).join(CONFIG_FILE));
+    let configs: Vec<_> = nodes.iter().map(load_config).collect::<Result<_>>()?;
+    if let Some(version) = migrate_directories(&configs)? {
+        print_notice!("Migrating the cluster from version {version}. Earlier releases no longer open it.");
+    }
     Ok(())
 }
 
@@ -213,6 +225,9 @@ impl DevArguments {
                 &get_node_directory(directory, &node.name).join(CONFIG_FILE),
                 config.as_bytes(),
             )?;
+        }
+        if founding.spec.cluster_version < ProtocolVersion::LATEST.get_oldest_supported() {
+            migrate_nodes(directory, &founding.spec.nodes)?;
         }
         let mut cluster = founding.build_cluster_file()?;
         cluster.nodes.iter_mut().try_for_each(|node| describe_local_node(directory, node))?;

@@ -5,7 +5,6 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures::future::{OptionFuture, join_all};
 use kuroshio_client::{Access, DatabaseDefinition, IssuedToken, SettingsUpdate};
-use kuroshio_node::files::{read_json_file, write_json_file};
 use serde_json::json;
 
 use crate::backup_all::{can_read, issue_token};
@@ -229,25 +228,9 @@ async fn token_follows_the_backup_of_a_deleted_copy_into_another_cluster() {
     }
 }
 
-/// Returns a cluster whose upgrade is not finalized.
-async fn start_cluster_at_version_7() -> TestCluster {
-    let mut cluster = start_cluster().await;
-    erase_disks(&cluster).await;
-    for node in &cluster.file.nodes {
-        let path = cluster.get_data_directory(&node.name).with_file_name("spec.json");
-        let mut spec: serde_json::Value = read_json_file(&path).unwrap();
-        spec["cluster_version"] = json!(7);
-        write_json_file(&path, &spec).unwrap();
-    }
-    cluster.reopen_cluster().await;
-    let status = run_command(&cluster, "status --json --wait-s=60").await.stdout;
-    assert_eq!(serde_json::from_slice::<serde_json::Value>(&status).unwrap()["cluster_version"], 7);
-    cluster
-}
-
 #[tokio::test]
-async fn tokens_of_the_source_follow_each_restore_before_finalization() {
-    let (cluster, standby) = tokio::join!(start_cluster_at_version_7(), start_cluster());
+async fn tokens_of_the_source_follow_each_restore() {
+    let (cluster, standby) = tokio::join!(start_cluster(), start_cluster());
     let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));
     let backup = format!("backup --all --to {location}");
     let names = ["game", "chat"];
@@ -282,9 +265,9 @@ async fn tokens_of_the_source_follow_each_restore_before_finalization() {
 }
 
 #[tokio::test]
-async fn token_of_a_repeated_incarnation_does_not_reach_the_copy_before_finalization() {
+async fn token_of_a_repeated_incarnation_does_not_reach_the_copy_after_a_start_on_images() {
     for is_extended in [false, true] {
-        let mut cluster = start_cluster_at_version_7().await;
+        let mut cluster = start_cluster().await;
         let location = build_path(&cluster, "backup");
         let backup = format!("backup --all --to {location}");
         // Both histories have this token, which belongs to the next database of its name.
@@ -319,7 +302,7 @@ async fn wait_for_later_extension(cluster: &TestCluster, backup: &str) {
 /// Backs up `source`, which is a name or `--all`. After a loss of the catalog, a restore gives the repeated incarnation to a
 /// token that another cluster has issued during the life of the source. Returns the location of the backup and that token.
 async fn import_token_after_loss(source: &str) -> (TestCluster, String, IssuedToken) {
-    let (mut cluster, other_cluster) = tokio::join!(start_cluster_at_version_7(), start_cluster());
+    let (mut cluster, other_cluster) = tokio::join!(start_cluster(), start_cluster());
     let [location, other_location] = ["own", "other"].map(|name| build_path(&cluster, name));
     let backup = format!("backup {source} --to {location}");
     restart_on_images(&mut cluster, "image").await;
@@ -350,14 +333,14 @@ async fn verify_imported_token(source: &str, is_extended: bool) {
 }
 
 #[tokio::test]
-async fn token_imported_before_finalization_does_not_reach_the_copy_of_a_lost_database() {
+async fn imported_token_does_not_reach_the_copy_of_a_lost_database() {
     for is_extended in [false, true] {
         verify_imported_token("--all", is_extended).await;
     }
 }
 
 #[tokio::test]
-async fn token_imported_before_finalization_does_not_reach_the_copy_from_a_backup_without_tokens() {
+async fn imported_token_does_not_reach_the_copy_from_a_backup_without_tokens() {
     verify_imported_token("game", false).await;
 }
 
@@ -423,7 +406,7 @@ async fn stored_token_of_a_concurrent_history_does_not_reach_the_copy() {
 
 #[tokio::test]
 async fn token_issued_after_the_backup_is_kept_after_a_restore_that_has_bound_no_token() {
-    for cluster in <[_; 2]>::from(tokio::join!(start_cluster(), start_cluster_at_version_7())) {
+    for cluster in <[_; 2]>::from(tokio::join!(start_cluster(), start_cluster())) {
         let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));
         push_value(&cluster.create_database("game", REGION).await).await;
         run_json_command(&cluster, &format!("backup game --to {location}")).await;

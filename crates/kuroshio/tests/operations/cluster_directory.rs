@@ -415,22 +415,7 @@ async fn node_that_missed_a_removal_refuses_the_removed_node() {
 
 #[tokio::test]
 async fn isolated_image_refuses_its_status_to_a_retired_admin_token() {
-    verify_status_of_isolated_image(8).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the retired token gets the status")]
-async fn isolated_image_of_version_7_refuses_its_status_to_a_retired_admin_token() {
-    verify_status_of_isolated_image(7).await;
-}
-
-async fn verify_status_of_isolated_image(cluster_version: u32) {
     let mut deployment = Deployment::found_cluster(&["east"; 3], "");
-    for index in 0..3 {
-        deployment.edit_json(&format!("machines/n{index}/spec.json"), |spec| {
-            spec["cluster_version"] = cluster_version.into()
-        });
-    }
     deployment.start_cluster().await;
     let retired_token = deployment.load_cluster_file().admin_token;
     // A node that is stopped through the rotation is equal to an image from before it.

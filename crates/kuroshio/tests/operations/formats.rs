@@ -21,7 +21,7 @@ use tempfile::TempDir;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::common::{
-    PROGRAM, TestCluster, assert_failure, reserve_base_port, resolve_repository_path, wait_until,
+    PROGRAM, TestCluster, assert_failure, reserve_base_port, resolve_repository_path, run_program, wait_until,
 };
 use crate::deployment::{Deployment, assert_success};
 
@@ -179,7 +179,7 @@ async fn write_fixture() {
     assert_success(&tar.current_dir(node_directory).output().unwrap());
 }
 
-/// Returns the directory of a node that listens on `base_port`.
+/// Returns the directory of a node that listens on `base_port`, after `kuroshio migrate`.
 fn extract_fixture(archive_path: &Path, base_port: u16) -> TempDir {
     let directory = TempDir::new().unwrap();
     assert_success(
@@ -198,6 +198,7 @@ fn extract_fixture(archive_path: &Path, base_port: u16) -> TempDir {
     ] {
         fs::write(directory.path().join(name), text).unwrap();
     }
+    assert_success(&run_program(&["migrate", "--config", config_path.to_str().unwrap()]));
     directory
 }
 

@@ -1,7 +1,7 @@
 //! Restarts and repairs beside one link that stays cut.
 
 use kuroshio_catalog::Survive;
-use kuroshio_proto::{Mutation, ProtocolVersion, RegionId, ShardId, Value, key};
+use kuroshio_proto::{Mutation, RegionId, ShardId, Value, key};
 use kuroshio_replica::Role;
 use kuroshio_sim::LinkFault;
 
@@ -9,8 +9,8 @@ use crate::repairs::start_placed_cluster;
 use crate::scenario::*;
 
 /// Returns a shard whose leader A has removed B beyond a cut. C reaches B, which would need 8 s to catch up.
-fn cut_member_with_backlog(cluster_version: ProtocolVersion) -> Scenario {
-    let mut scenario = Scenario::start(|setup| setup.set_cluster_version(cluster_version));
+fn cut_member_with_backlog() -> Scenario {
+    let mut scenario = Scenario::start(|_| {});
     scenario.simulation.disrupt_links(&[A], &[B], LinkFault::Drop);
     scenario.simulation.disrupt_links(&[B], &[A], LinkFault::Drop);
     scenario.wait_for_status(A, |status| !status.members.contains(&B));
@@ -31,7 +31,7 @@ fn assert_commit_after_restart(mut scenario: Scenario) {
 
 #[test]
 fn next_leader_adds_no_learner_beside_a_stopping_voter() {
-    let mut scenario = cut_member_with_backlog(ProtocolVersion::FIRST);
+    let mut scenario = cut_member_with_backlog();
     scenario.simulation.begin_handover(A);
     scenario.wait_for_status(C, |status| status.role == Role::Leader);
     scenario.simulation.run_for(SECOND);
@@ -40,8 +40,8 @@ fn next_leader_adds_no_learner_beside_a_stopping_voter() {
 }
 
 /// Returns a shard whose voters are A and C, while C sends its backlog to the learner B.
-fn add_learner_beyond_cut(cluster_version: ProtocolVersion) -> Scenario {
-    let mut scenario = cut_member_with_backlog(cluster_version);
+fn add_learner_beyond_cut() -> Scenario {
+    let mut scenario = cut_member_with_backlog();
     scenario.simulation.transfer_leadership(scenario.shard, C);
     scenario.wait_for_status(A, |status| status.members.contains(&B));
     scenario.simulation.run_for(100 * MILLISECOND);
@@ -51,14 +51,7 @@ fn add_learner_beyond_cut(cluster_version: ProtocolVersion) -> Scenario {
 
 #[test]
 fn recovery_reaches_a_learner_beyond_the_cut_through_a_relay() {
-    assert_commit_after_restart(add_learner_beyond_cut(ProtocolVersion::V8));
-}
-
-/// See `journal/bugs/open/restart-waits-for-cut-learner-until-finalize.md`.
-#[test]
-#[should_panic(expected = "is not a commit")]
-fn recovery_needs_no_link_to_a_learner_before_version_8() {
-    assert_commit_after_restart(add_learner_beyond_cut(ProtocolVersion::FIRST));
+    assert_commit_after_restart(add_learner_beyond_cut());
 }
 
 #[test]

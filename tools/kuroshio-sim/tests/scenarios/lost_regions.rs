@@ -14,10 +14,9 @@ const DESTROYED: RegionId = RegionId(1);
 const RTT_MS: u32 = 100;
 const GOLD: i64 = 1000;
 
-fn start_cluster(destroyed_node_count: u16, version: ProtocolVersion) -> Simulation {
+fn start_cluster(destroyed_node_count: u16) -> Simulation {
     let mut config = SimulationConfig::new(&[3, destroyed_node_count], RTT_MS.into());
     config.add_placement(build_fast_placement());
-    config.spec.cluster_version = version;
     Simulation::new(config, 0)
 }
 
@@ -39,8 +38,8 @@ fn has_step(simulation: &Simulation, step: RarePath) -> bool {
 }
 
 /// Starts the move of a database with `GOLD`.
-fn start_move(source: RegionId, target: RegionId, version: ProtocolVersion) -> Simulation {
-    let mut simulation = start_cluster(3, version);
+fn start_move(source: RegionId, target: RegionId) -> Simulation {
+    let mut simulation = start_cluster(3);
     simulation.create_database("game", source, Survive::Zone);
     simulation.wait_until_placed();
     let bundle = Bundle { checks: Vec::new(), mutations: vec![build_add(key!["gold"], GOLD)] };
@@ -54,7 +53,7 @@ fn start_move(source: RegionId, target: RegionId, version: ProtocolVersion) -> S
 /// Calls `check` after the destruction of a region at each step of a move, and between the steps.
 fn destroy_at_every_step(source: RegionId, target: RegionId, mut check: impl FnMut(&mut Simulation)) {
     for (step_count, delay_ms) in (1..).flat_map(|step_count| [(step_count, RTT_MS / 2), (step_count, 0)]) {
-        let mut simulation = start_move(source, target, ProtocolVersion::LATEST);
+        let mut simulation = start_move(source, target);
         simulation.wait_until("the step is committed", |simulation| {
             simulation.list_move_steps().len() >= step_count
         });
@@ -128,7 +127,7 @@ fn target_serves_without_its_source_once_it_has_caught_up() {
 #[test]
 fn target_of_a_lost_source_has_whole_commits_and_none_of_a_deleted_database() {
     for is_deleted in [false, true] {
-        let mut simulation = start_move(DESTROYED, SURVIVING, ProtocolVersion::LATEST);
+        let mut simulation = start_move(DESTROYED, SURVIVING);
         let (handle, catalog) = (simulation.get_handle(), simulation.get_catalog(A).unwrap());
         let (route, gateway) =
             (catalog.get_cached_database("game").unwrap().route, NodeId::new(DESTROYED, 0));
@@ -159,34 +158,6 @@ fn target_of_a_lost_source_has_whole_commits_and_none_of_a_deleted_database() {
         }
         simulation.wait_until_placed();
     }
-}
-
-#[test]
-fn sealed_source_of_a_lost_target_keeps_its_copy_until_the_finalization() {
-    let mut simulation = start_move(SURVIVING, DESTROYED, ProtocolVersion::FIRST);
-    simulation.wait_until("the source is sealed", |simulation| has_step(simulation, RarePath::SourceSealed));
-    simulation.destroy_region(DESTROYED);
-    assert_eq!(retire_and_get_home(&mut simulation), DESTROYED);
-    simulation.run_for(30 * SECOND);
-    assert!(!has_step(&simulation, RarePath::SourceReleased));
-    simulation.upgrade_cluster();
-    simulation.run_for(60 * SECOND);
-    assert_eq!(read_gold(&mut simulation), GOLD);
-    simulation.wait_until_placed();
-}
-
-/// An open bug: see `journal/bugs/open/retired-source-loses-target-before-finalization.md`.
-#[test]
-#[should_panic(expected = "the database is lost")]
-fn complete_target_outlasts_its_source_before_the_finalization() {
-    let mut simulation = start_move(DESTROYED, SURVIVING, ProtocolVersion::FIRST);
-    simulation.wait_until("the source is sealed", |simulation| has_step(simulation, RarePath::SourceSealed));
-    simulation.destroy_region(DESTROYED);
-    retire_and_get_home(&mut simulation);
-    simulation.upgrade_cluster();
-    simulation.run_for(60 * SECOND);
-    let record = simulation.get_catalog(A).unwrap().get_cached_database("game").unwrap();
-    assert_eq!(record.home_region, SURVIVING, "the database is lost");
 }
 
 #[test]
@@ -236,7 +207,7 @@ fn deletion_after_the_retirement_of_the_source_reaches_an_activated_target() {
 
 #[test]
 fn retirement_is_refused_while_any_node_of_the_region_answers() {
-    let mut simulation = start_cluster(6, ProtocolVersion::LATEST);
+    let mut simulation = start_cluster(6);
     let topology = simulation.wait_until_placed();
     let mut nodes: Vec<_> = topology.iter_region_nodes(DESTROYED).map(|node| node.spec.id).collect();
     let is_member = |shard: ShardId, node: &NodeId| topology.shards[&shard].members.contains(node);
@@ -257,7 +228,7 @@ fn retirement_is_refused_while_any_node_of_the_region_answers() {
 #[test]
 #[should_panic(expected = "its name cannot be moved or used again")]
 fn name_of_a_lost_database_is_created_again_after_its_deletion() {
-    let mut simulation = start_cluster(3, ProtocolVersion::LATEST);
+    let mut simulation = start_cluster(3);
     simulation.create_database("game", DESTROYED, Survive::Zone);
     simulation.wait_until_placed();
     simulation.destroy_region(DESTROYED);

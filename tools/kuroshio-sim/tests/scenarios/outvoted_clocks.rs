@@ -1,7 +1,7 @@
 //! Wrong clocks that the other nodes of the region, or the other regions, can outvote.
 
 use kuroshio_catalog::{Access, DatabaseScope, TokenDefinition};
-use kuroshio_proto::{Commit, Expiry, NodeId, ProtocolVersion, RegionId};
+use kuroshio_proto::{Commit, Expiry, NodeId, RegionId};
 use kuroshio_sim::{LinkFault, SimulationConfig};
 
 use crate::clocks::{
@@ -124,14 +124,12 @@ fn ttl_is_refused_while_two_wall_clocks_differ_and_no_third_answers() {
 
 #[test]
 fn ttl_is_refused_while_two_followers_share_an_outvoted_step() {
-    for version in [ProtocolVersion::LATEST, ProtocolVersion::FIRST] {
-        let mut scenario = Scenario::start(|setup| setup.config.spec.cluster_version = version);
-        step_wall_clocks(&mut scenario, &[B, C], HOUR_MS);
-        scenario.simulation.run_for(3 * SECOND);
-        assert_ttl_is_refused(&mut scenario);
-        scenario.commit_increments(1);
-        scenario.finish();
-    }
+    let mut scenario = Scenario::start(|_| {});
+    step_wall_clocks(&mut scenario, &[B, C], HOUR_MS);
+    scenario.simulation.run_for(3 * SECOND);
+    assert_ttl_is_refused(&mut scenario);
+    scenario.commit_increments(1);
+    scenario.finish();
 }
 
 #[test]

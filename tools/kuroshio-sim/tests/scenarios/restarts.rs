@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kuroshio_proto::{Consistency, NodeId, ProtocolVersion, RegionId};
+use kuroshio_proto::{Consistency, NodeId, RegionId};
 use kuroshio_replica::Role;
 use kuroshio_sim::{LinkFault, RollbackScope, SimulationConfig};
 
@@ -290,9 +290,8 @@ fn learner_that_lacks_its_promotion_commits_nothing() {
 }
 
 /// Returns a shard whose survivor B has 5 commits. The promoted learner C has 10, and has restarted without a link to A.
-fn restart_promoted_learner(cluster_version: ProtocolVersion) -> Scenario {
-    let mut scenario =
-        remove_third_voter(Scenario::start(|setup| setup.set_cluster_version(cluster_version)));
+fn restart_promoted_learner() -> Scenario {
+    let mut scenario = remove_third_voter(Scenario::start(|_| {}));
     scenario.simulation.start_node(C);
     scenario.wait_for_status(B, |status| status.members.contains(&C));
     scenario.simulation.disrupt_links(&[A], &[B], LinkFault::Drop);
@@ -315,13 +314,8 @@ fn assert_survivor_yields(mut scenario: Scenario) {
 }
 
 #[test]
-fn survivor_yields_to_a_promoted_learner_with_a_newer_log() {
-    assert_survivor_yields(restart_promoted_learner(ProtocolVersion::FIRST));
-}
-
-#[test]
 fn survivor_yields_to_a_promoted_learner_whose_relay_is_cut() {
-    let mut scenario = restart_promoted_learner(ProtocolVersion::V8);
+    let mut scenario = restart_promoted_learner();
     // B learns of the promotion from C, just before it would relay the recovery of C.
     scenario.wait_for_status(B, |status| status.voters.contains(&C));
     scenario.simulation.disrupt_links(&[C], &[B], LinkFault::Drop);

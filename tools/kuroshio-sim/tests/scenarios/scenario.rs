@@ -5,9 +5,8 @@ use std::time::Duration;
 use kuroshio_checker::Summary;
 use kuroshio_proto::{
     Bounds, Bundle, ChangesRequest, ChangesResponse, Check, Commit, Consistency, CounterOperation,
-    DatabaseId, DatabaseSettings, Key, Mutation, NodeId, Operation, OperationResult, Outcome,
-    ProtocolVersion, ReadRequest, ReadResponse, RequestError, RequestId, Response, Route, ShardId,
-    UnknownReason, Value, key,
+    DatabaseId, DatabaseSettings, Key, Mutation, NodeId, Operation, OperationResult, Outcome, ReadRequest,
+    ReadResponse, RequestError, RequestId, Response, Route, ShardId, UnknownReason, Value, key,
 };
 use kuroshio_replica::{ReplicaMetrics, ReplicaStatus};
 use kuroshio_sim::{
@@ -33,10 +32,6 @@ pub struct Setup {
 }
 
 impl Setup {
-    pub fn set_cluster_version(&mut self, version: ProtocolVersion) {
-        (self.config.spec.cluster_version, self.config.replica.pipeline.cluster_version) = (version, version);
-    }
-
     /// Truncates the log promptly, so that a replica that lags needs a snapshot of several chunks.
     pub fn shorten_log(&mut self) {
         let replica = &mut self.config.replica;

@@ -7,7 +7,7 @@
 //! A sole voter stays in the generation that it has left until it may acknowledge commits. So it retires no later generation,
 //! and no quorum that has made as many changes as it has, even if that runs a program which knows no generations.
 //! A member without a leader yields only to a descendant of its generation, because nothing orders separate overrides.
-//! From cluster version 8, a voter also needs the approval of that history's leader (`retirement`).
+//! A voter also needs the approval of that history's leader (`retirement`).
 //!
 //! | The other history has | Result |
 //! |---|---|

@@ -3,7 +3,7 @@
 //! The nonce binds an answer to its round, so neither the path nor the delay of a message affects safety.
 
 use bytes::Bytes;
-use kuroshio_proto::{NodeId, ProtocolVersion};
+use kuroshio_proto::NodeId;
 
 use crate::Replica;
 use crate::membership::Address;
@@ -19,7 +19,6 @@ impl Replica {
         let age_us = self.context.clock.time_us - round.started_us;
         let index = (age_us / RELAY_DELAY_US) as usize % round.answers.len().max(1);
         if age_us >= RELAY_DELAY_US
-            && self.context.config.pipeline.cluster_version >= ProtocolVersion::V8
             && let Some(&relay) = round.answers.keys().nth(index)
         {
             self.context.outbox.relays.extend(awaited_nodes.iter().map(|&node| (node, relay)));

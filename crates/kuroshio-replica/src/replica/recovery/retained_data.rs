@@ -7,14 +7,11 @@
 //! the leader's term shows. Any entry of the pipeline may then have been acknowledged before the replica learned of its commit.
 //!
 //! A quorum that resumes from old disks begins no generation, so only its term differs. A tombstone has no term, and without
-//! a watermark that shows the loss, the term rises no more than in a restart. So every other retired replica waits too:
-//!
-//! | Cluster version | It deletes its data after |
-//! |---|---|
-//! | 7 | A notice from a voter of the committed membership, whose term shows no accepted loss |
-//! | 8 | Such a notice in the term of its last entry, or the leader's confirmation of its last committed entry |
+//! a watermark that shows the loss, the term rises no more than in a restart. So every other retired replica waits too.
+//! It deletes its data after a notice from a voter of the committed membership in the term of its last entry, or after the
+//! leader's confirmation of its last committed entry.
 
-use kuroshio_proto::{NodeId, ProtocolVersion, TERMS_PER_ACCEPTED_LOSS};
+use kuroshio_proto::{NodeId, TERMS_PER_ACCEPTED_LOSS};
 
 use crate::Replica;
 use crate::entry_log::EntryPosition;
@@ -25,11 +22,7 @@ impl Replica {
     /// Returns whether this replica is no member, and has a log that the shard's history is not known to continue.
     pub(in crate::replica) fn awaits_history_confirmation(&self) -> bool {
         let last = self.context.get_last_position();
-        let is_continued = |term| match self.context.config.pipeline.cluster_version >= ProtocolVersion::V8 {
-            true => term == last.term,
-            false => !self.predates_accepted_loss(term),
-        };
-        let has_voter_evidence = !self.is_override_known() && self.get_voter_term().is_some_and(is_continued);
+        let has_voter_evidence = !self.is_override_known() && self.get_voter_term() == Some(last.term);
         let is_confirmed = self.context.history.overridden.is_none()
             && self.lifecycle.confirmed_position >= Some(self.find_queried_entry());
         !has_voter_evidence
@@ -126,10 +119,7 @@ impl Replica {
 
     pub(in crate::replica) fn send_history_query(&mut self, node: NodeId) {
         let (committed, last) = (&self.context.history.committed, self.find_queried_entry());
-        if self.awaits_history_confirmation()
-            && committed.excludes_node(self.context.config.node)
-            && self.context.config.pipeline.cluster_version >= ProtocolVersion::V8
-        {
+        if self.awaits_history_confirmation() && committed.excludes_node(self.context.config.node) {
             let query = Body::HistoryQuery { generation: committed.get_generation(), last };
             self.context.outbox.send_to_node(node, self.context.raft.term, &query);
         }

@@ -1,4 +1,4 @@
-//! Lets a voter yield to another history only if that has the voter's commits, from cluster version 8.
+//! Lets a voter yield to another history only if that has the voter's commits.
 //!
 //! A voter that could form a quorum without the other history's voters may have acknowledged commits after an override, whether
 //! or not it has a leader now. So it keeps its vote, and asks the other history's leader for its last committed entry.
@@ -9,7 +9,7 @@
 //! | Lacks it, and its override has left the voter's history | It serves, because the operator has accepted that loss. Once the voter has a leader, `live_quorum` applies |
 //! | Lacks it otherwise | Nothing orders the histories, so it refuses the requests of tenants while the voter asks |
 
-use kuroshio_proto::{NodeId, ProtocolVersion};
+use kuroshio_proto::NodeId;
 
 use super::live_quorum::FOREIGN_HISTORY_TIMEOUT_US;
 use crate::Replica;
@@ -27,7 +27,6 @@ impl Replica {
             || (latest.get_generation() > 0
                 && !latest.voters.iter().any(|voter| membership.has_voter(voter.id)));
         let is_required = may_be_foreign
-            && context.config.pipeline.cluster_version >= ProtocolVersion::V8
             && latest.has_voter(context.raft.id)
             && !context.lacks_second_voter()
             // If that history has admitted this node, this disk is an old copy, and its survivor may need a new id from it.

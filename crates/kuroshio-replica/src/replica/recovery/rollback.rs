@@ -76,7 +76,6 @@ impl Replica {
         self.context.config.pipeline.has_route_confirmation = view.has_route_confirmation;
         let cluster_version = &mut self.context.config.pipeline.cluster_version;
         *cluster_version = view.cluster_version.max(*cluster_version);
-        self.context.outbox.cluster_version = *cluster_version;
     }
 
     /// Iterates over the databases that this leader refuses to serve after an accepted loss, until [`Self::confirm_routes`].

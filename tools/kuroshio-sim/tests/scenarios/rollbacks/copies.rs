@@ -90,9 +90,8 @@ fn resumed_source_without_a_commit_is_freed_although_it_has_expired_a_key() {
 }
 
 /// Resumes the source from between a move to the target and the move back.
-fn start_pointer_cycle(version: ProtocolVersion) -> Disaster {
-    let mut disaster =
-        Disaster::start_at_version(build_case(SOURCE_LOSS, RollbackScope::DataDisk, None), version);
+fn start_pointer_cycle() -> Disaster {
+    let mut disaster = Disaster::start(build_case(SOURCE_LOSS, RollbackScope::DataDisk, None));
     disaster.create_filled_database();
     disaster.call_gateway(CATALOG[0], async |gateway| gateway.move_database(TARGET).await);
     disaster.lose_operations(async |gateway| {
@@ -105,33 +104,9 @@ fn start_pointer_cycle(version: ProtocolVersion) -> Disaster {
 
 #[test]
 fn database_is_missing_if_its_shards_forward_it_to_each_other() {
-    let mut disaster = start_pointer_cycle(ProtocolVersion::LATEST);
+    let mut disaster = start_pointer_cycle();
     assert!(reconcile_and_read_copies(&mut disaster).is_empty() && disaster.is_reported_missing());
     disaster.require_usable_name();
-}
-
-#[test]
-fn pointer_cycle_is_reported_before_the_finalization_and_ends_after_it() {
-    let mut disaster = start_pointer_cycle(ProtocolVersion::FIRST);
-    disaster.run_operator(RECONCILIATION_TIME);
-    assert!(disaster.is_reported_missing());
-    disaster.simulation.upgrade_cluster();
-    assert!(reconcile_and_read_copies(&mut disaster).is_empty() && disaster.is_reported_missing());
-    disaster.require_usable_name();
-}
-
-/// An open bug: see `journal/bugs/open/pointer-cycle-lasts-until-finalize.md`.
-#[test]
-#[should_panic(expected = "the shards still forward the database")]
-fn pointer_cycle_ends_before_the_finalization() {
-    let mut disaster = start_pointer_cycle(ProtocolVersion::FIRST);
-    disaster.run_operator(RECONCILIATION_TIME);
-    let result =
-        disaster.call_gateway(CATALOG[0], async |gateway| gateway.call_database(Operation::Describe).await);
-    assert!(
-        matches!(&result, Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound),
-        "the shards still forward the database: {result:?}"
-    );
 }
 
 #[test]

@@ -39,11 +39,12 @@ fn create_database(disaster: &mut Disaster) -> Incarnation {
 }
 
 #[test]
-fn only_a_loss_after_the_finalization_skips_incarnations() {
+fn only_a_loss_after_the_migration_skips_incarnations() {
     let case = build_case(TOTAL_LOSS, RollbackScope::DataDisk, None);
     let mut disaster = Disaster::start_at_version(case, ProtocolVersion::FIRST);
     lose_catalog_commits(&mut disaster);
-    disaster.simulation.upgrade_cluster();
+    disaster.simulation.begin_migration();
+    disaster.simulation.wait_until("the migration has ended", |simulation| simulation.is_migrated());
     assert_eq!(create_database(&mut disaster), Incarnation(0));
     delete_database(&mut disaster);
     lose_catalog_commits(&mut disaster);

@@ -183,13 +183,8 @@ fn creation_after_a_lost_move_and_deletion_has_the_requested_placement() {
 
 #[test]
 fn creation_succeeds_after_several_lost_deletions() {
-    for (version, home) in [
-        (ProtocolVersion::FIRST, SOURCE),
-        (ProtocolVersion::LATEST, SOURCE),
-        (ProtocolVersion::LATEST, TARGET),
-    ] {
-        let case = build_case(CATALOG_LOSS, RollbackScope::DataDisk, None);
-        let mut disaster = Disaster::start_at_version(case, version);
+    for home in [SOURCE, TARGET] {
+        let mut disaster = start_disaster(CATALOG_LOSS, RollbackScope::DataDisk, None);
         disaster.create_filled_database();
         lose_all_operations(&mut disaster, async |gateway| {
             gateway.delete_database().await;
