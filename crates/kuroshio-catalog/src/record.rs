@@ -13,7 +13,8 @@ use kuroshio_proto::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DatabaseRecord, Incarnation, NodeRecord, RegionSpec, ShardRecord, Survive, TokenRecord, VersionRecord,
+    DatabaseRecord, Incarnation, NodeRecord, RegionSpace, RegionSpec, ShardRecord, Survive, TokenRecord,
+    VersionRecord,
 };
 
 const FORMAT_VERSION: u8 = 1;
@@ -46,6 +47,7 @@ pub(crate) enum Table {
     Token = b't',
     /// The log of token fences, and other values that are no [`Record`].
     TokenFence = b'u',
+    RegionSpace = b'v',
 }
 
 impl Table {
@@ -116,6 +118,8 @@ pub enum Record {
     HotLeaders(RegionId, BTreeMap<ShardId, NodeId>),
     /// The cluster version. Its absence means [`VersionRecord::default`].
     ClusterVersion(VersionRecord),
+    /// The disk space of the region. It requires cluster version 9.
+    RegionSpace(RegionId, RegionSpace),
 }
 
 impl Record {
@@ -154,6 +158,7 @@ impl Record {
             Self::RemovedNode(id) => Table::Node.build_key(id.0.to_be_bytes()),
             Self::HotLeaders(region, _) => Table::HotLeaders.build_key(region.0.to_be_bytes()),
             Self::ClusterVersion(_) => Table::ClusterVersion.build_key([]),
+            Self::RegionSpace(region, _) => Table::RegionSpace.build_key(region.0.to_be_bytes()),
             Self::Fence(scope, _) => Table::Fence.build_key(codec::encode(scope)),
         }
     }

@@ -156,6 +156,18 @@ pub struct Topology {
     /// The cluster version.
     #[serde(default)]
     pub cluster_version: VersionRecord,
+    /// What the controller of each region has published about its disks.
+    #[serde(default)]
+    pub region_spaces: BTreeMap<RegionId, RegionSpace>,
+}
+
+/// The disk space of a region, as far as other nodes than its controller need it. It requires cluster version 9.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegionSpace {
+    /// The size on disk that a shard on the region's smallest disk may have.
+    pub shard_limit_bytes: u64,
+    /// The shared shards that get new databases only if no other can.
+    pub full_shards: BTreeSet<ShardId>,
 }
 
 /// Returns the shard that holds a region's own system databases. Its leader runs the region's controller.
@@ -195,6 +207,7 @@ impl Topology {
                 self.hot_leaders.extend(leaders);
             }
             Record::ClusterVersion(record) => self.cluster_version = *record,
+            Record::RegionSpace(region, space) => drop(self.region_spaces.insert(*region, space.clone())),
             Record::Database(_)
             | Record::Token(_)
             | Record::RevokedToken(_)
@@ -250,6 +263,11 @@ impl Topology {
     /// Iterates over the shards that may hold databases.
     pub(crate) fn iter_founded_shards(&self) -> impl Iterator<Item = ShardId> {
         self.shards.values().filter(|shard| shard.is_founded()).map(|shard| shard.id)
+    }
+
+    /// Returns the size on disk that every shard of `region` may have, once its controller has published it.
+    pub fn get_shard_limit_bytes(&self, region: RegionId) -> Option<u64> {
+        self.region_spaces.get(&region).map(|space| space.shard_limit_bytes)
     }
 
     /// Returns the founders of `shard`, or none if this topology lacks it.
@@ -311,11 +329,13 @@ impl Topology {
 
     /// Returns, in id order, the shards over which new databases with this placement are spread.
     pub(crate) fn list_open_shards(&self, home_region: RegionId, survive: Survive) -> Vec<ShardId> {
-        self.iter_region_shards(home_region)
+        let space = self.region_spaces.get(&home_region);
+        let (full_shards, other_shards): (Vec<_>, Vec<_>) = (self.iter_region_shards(home_region))
             .filter(|shard| shard.is_founded() && shard.purpose == ShardPurpose::Shared)
             .filter(|shard| shard.survive == survive)
             .map(|shard| shard.id)
-            .collect()
+            .partition(|shard| space.is_some_and(|space| space.full_shards.contains(shard)));
+        if other_shards.is_empty() { full_shards } else { other_shards }
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use kuroshio_admission::DiskSpace;
 use kuroshio_rocksdb::RocksStore;
-use kuroshio_storage::{SegmentedStore, StorageError};
+use kuroshio_storage::{LogOptions, SegmentedStore, StorageError};
 
 use crate::NodeConfig;
 use crate::data_directory::DataDirectory;
@@ -23,9 +23,13 @@ const IDLE_DISK_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const IDLE_POLL_MARGIN_BYTES: u64 = 4 << 30;
 const IDLE_LOG_BYTES: u64 = 256 << 10;
 const RECLAMATION_INTERVAL: Duration = Duration::from_secs(3);
-/// The default of the reserve's fixed part, which the log and the writes in flight need. The rest is for compaction.
+/// The share of the file system that the default reserve takes at most.
 const DISK_RESERVE_PERCENT: u64 = 10;
+/// The bound on its fixed part. A larger file system adds only what compactions need.
 const MAX_DISK_RESERVE_BYTES: u64 = 4 << 30;
+/// The ratio of the file system to the target size of the log, at least.
+const LOG_SIZE_DIVISOR: u64 = 32;
+const MIN_LOG_SEGMENT_BYTES: u64 = 1 << 20;
 /// The margin of a smaller reserve, so that no setting lets requests take the last space.
 const MIN_DISK_MARGIN_BYTES: u64 = 32 << 20;
 
@@ -36,10 +40,36 @@ pub(crate) fn measure_file_system(
     store_space: DiskSpace,
 ) -> anyhow::Result<(DiskSpace, u64)> {
     let (free_bytes, total_bytes) = directory.measure_space()?;
-    let default_bytes = (total_bytes / 100 * DISK_RESERVE_PERCENT).min(MAX_DISK_RESERVE_BYTES);
-    let fixed_reserve_bytes = config.disk_reserve_mib.map_or(default_bytes, |mib| u64::from(mib) << 20);
-    let margin_bytes = fixed_reserve_bytes.min(default_bytes).max(MIN_DISK_MARGIN_BYTES);
-    Ok((DiskSpace { free_bytes, fixed_reserve_bytes, margin_bytes, ..store_space }, total_bytes))
+    let space = DiskSpace { free_bytes, ..store_space };
+    Ok((add_reserve(space, total_bytes, config.disk_reserve_mib), total_bytes))
+}
+
+/// Sets the reserve of `space` on a file system of `total_bytes`. Each compaction reserves its own space before it writes, so
+/// the default reserve need not hold all of them at once.
+fn add_reserve(mut space: DiskSpace, total_bytes: u64, disk_reserve_mib: Option<u32>) -> DiskSpace {
+    let share_bytes = total_bytes / 100 * DISK_RESERVE_PERCENT;
+    let default_bytes = share_bytes.min(MAX_DISK_RESERVE_BYTES);
+    if let Some(reserve_mib) = disk_reserve_mib {
+        space.fixed_reserve_bytes = u64::from(reserve_mib) << 20;
+    } else {
+        space.compaction_bytes = space.compaction_bytes.min(share_bytes - default_bytes / 2);
+        space.fixed_reserve_bytes = default_bytes.min(share_bytes - space.compaction_bytes);
+    }
+    space.margin_bytes = space.fixed_reserve_bytes.min(default_bytes).max(MIN_DISK_MARGIN_BYTES);
+    space
+}
+
+/// Returns the sizes of a log that takes a small share of a file system of `total_bytes`.
+pub(crate) fn build_log_options(total_bytes: u64) -> LogOptions {
+    let defaults = LogOptions::default();
+    let divisor = defaults.target_size_bytes.div_ceil((total_bytes / LOG_SIZE_DIVISOR).max(1));
+    let segment_bytes = (defaults.segment_bytes / divisor).max(MIN_LOG_SEGMENT_BYTES);
+    let spare_bytes = defaults.max_spare_segment_count * defaults.segment_bytes / divisor;
+    LogOptions {
+        segment_bytes,
+        max_spare_segment_count: spare_bytes.div_ceil(segment_bytes),
+        target_size_bytes: defaults.target_size_bytes / divisor,
+    }
 }
 
 impl Node {
@@ -155,5 +185,39 @@ impl Node {
         }
         let DiskSpace { free_bytes, compaction_bytes, .. } = space;
         Ok(DiskReport { free_bytes, total_bytes, reserve_bytes: space.get_reserve_bytes(), compaction_bytes })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GIB: u64 = 1 << 30;
+
+    fn compute_reserve_bytes(total_bytes: u64, compaction_bytes: u64, disk_reserve_mib: Option<u32>) -> u64 {
+        let space = DiskSpace { compaction_bytes, ..DiskSpace::default() };
+        add_reserve(space, total_bytes, disk_reserve_mib).get_reserve_bytes()
+    }
+
+    #[test]
+    fn reserve_of_a_small_disk_does_not_grow_with_the_data() {
+        for compaction_bytes in [0, GIB, 4 * GIB] {
+            assert_eq!(compute_reserve_bytes(25_000_000_000, compaction_bytes, None), 2_500_000_000);
+        }
+    }
+
+    #[test]
+    fn reserve_of_a_large_disk_adds_the_compactions_to_the_setting() {
+        assert_eq!(compute_reserve_bytes(1000 * GIB, 3 * GIB, None), 7 * GIB);
+        assert_eq!(compute_reserve_bytes(1000 * GIB, 3 * GIB, Some(0)), 3 * GIB);
+        assert_eq!(compute_reserve_bytes(1000 * GIB, 3 * GIB, Some(200 << 10)), 200 * GIB);
+    }
+
+    #[test]
+    fn log_takes_a_small_share_of_a_small_disk() {
+        assert_eq!(build_log_options(25 * GIB).target_size_bytes, LogOptions::default().target_size_bytes);
+        let options = build_log_options(GIB);
+        assert_eq!(options.target_size_bytes, GIB / LOG_SIZE_DIVISOR);
+        assert_eq!(options.max_spare_segment_count * options.segment_bytes, 40 << 20);
     }
 }

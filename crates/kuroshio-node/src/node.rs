@@ -17,7 +17,7 @@ use kuroshio_replica::Replica;
 use kuroshio_rocksdb::{RocksOptions, RocksStore};
 use kuroshio_routing::{GatewayAffinity, RouterConfig};
 use kuroshio_storage::{
-    Log, LogOptions, LogWriter, LogWriterOptions, OsFileSystem, RecoveredShard, StateStore, StorageError,
+    Log, LogWriter, LogWriterOptions, OsFileSystem, RecoveredShard, StateStore, StorageError,
 };
 use kuroshio_transport::Transport;
 use parking_lot::Mutex;
@@ -31,7 +31,7 @@ use crate::config::NodeConfig;
 use crate::credentials::Credentials;
 use crate::data_directory::{DataDirectory, DiskOwner};
 use crate::job_pool::JobPool;
-use crate::maintenance::measure_file_system;
+use crate::maintenance::{build_log_options, measure_file_system};
 use crate::memory::MemoryShares;
 use crate::scan_monitor::ScanMonitor;
 use crate::scheduling::{ThreadClass, set_thread_class};
@@ -90,6 +90,7 @@ fn open_storage(
     config: &NodeConfig,
     directory: &DataDirectory,
     disk_budget: &Arc<DiskBudget>,
+    total_bytes: u64,
 ) -> Result<(Log, RecoveredShards, NodeStore), StorageError> {
     let options = RocksOptions {
         memory_bytes: MemoryShares::new(config.memory_mib).store_bytes,
@@ -101,7 +102,7 @@ fn open_storage(
     let store = NodeStore::open(&directory.get_store_path(), options, disk_budget)?;
     let file_system =
         Arc::new(OsFileSystem::open(directory.get_log_path())?.with_budget(disk_budget.clone()));
-    let (log, shards) = Replica::open_log(file_system, LogOptions::default(), &*store.segmented)?;
+    let (log, shards) = Replica::open_log(file_system, build_log_options(total_bytes), &*store.segmented)?;
     Ok((log, shards, store))
 }
 
@@ -122,16 +123,18 @@ impl Node {
         let has_catalog_copy = directory.verify_catalog_copy(id, &spec)?;
         require_supported_version(&config, &directory, &spec)?;
         let disk_budget = Arc::new(DiskBudget::default());
-        disk_budget.set_space(measure_file_system(&config, &directory, DiskSpace::default())?.0);
+        let (space, total_bytes) = measure_file_system(&config, &directory, DiskSpace::default())?;
+        disk_budget.set_space(space);
         // RocksDB's threads and the log writers inherit the class of this thread.
         set_thread_class(ThreadClass::Throughput);
-        let (log, recovered_shards, store) = match open_storage(&config, &directory, &disk_budget) {
-            Err(StorageError::Corruption(cause)) => {
-                directory.reset_directory(&cause)?;
-                open_storage(&config, &directory, &disk_budget)?
-            }
-            result => result.inspect_err(|error| directory.record_error(error))?,
-        };
+        let (log, recovered_shards, store) =
+            match open_storage(&config, &directory, &disk_budget, total_bytes) {
+                Err(StorageError::Corruption(cause)) => {
+                    directory.reset_directory(&cause)?;
+                    open_storage(&config, &directory, &disk_budget, total_bytes)?
+                }
+                result => result.inspect_err(|error| directory.record_error(error))?,
+            };
         let snapshot = store.segmented.take_snapshot();
         directory.verify_replicas(id, &spec, &recovered_shards, &*snapshot, has_catalog_copy)?;
         drop(snapshot);
