@@ -5,7 +5,7 @@
 //! Any other job has a thread to itself, and each of its disk reads waits for the same window.
 //!
 //! The reads of one database could take most of a small machine from the event loops. Those that use much CPU time
-//! therefore run on threads of a lower priority.
+//! therefore run on threads of a lower priority. All feeds count as one such database, and have few threads.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -26,9 +26,11 @@ const NORMAL_THREAD_COUNT: usize = 40;
 const DEMOTED_THREAD_COUNT: usize = 16;
 /// The threads of one priority that the reads of one database may occupy on a follower.
 const MAX_FLOW_THREAD_COUNT: usize = 8;
+/// The threads of one priority that all feeds may occupy, per event loop. Demoted ones get a third of a saturated core.
+const FEED_THREADS_PER_LOOP: usize = 4;
 /// Each priority has a thread for rounds per event loop, within these bounds.
 const ROUND_THREAD_COUNTS: (usize, usize) = (4, 8);
-/// A flow of reads is demoted once it has used `MAX_PERIOD_CPU_TIME` in this or in the previous period.
+/// A [`CpuAccount`] is demoted once it has used `MAX_PERIOD_CPU_TIME` in this or in the previous period.
 const PERIOD: Duration = Duration::from_millis(100);
 const MAX_PERIOD_CPU_TIME: Duration = Duration::from_millis(25);
 /// The pipelines bound the number of jobs, and each must run.
@@ -64,6 +66,7 @@ struct Tier {
     collecting_thread_count: usize,
     /// The threads that each flow of eventual reads has to itself. The pipelines limit those of other flows.
     thread_counts: HashMap<Flow, usize>,
+    free_feed_thread_count: usize,
 }
 
 struct PoolState {
@@ -72,8 +75,25 @@ struct PoolState {
     limiter: Arc<ReadLimiter>,
     get_sync_totals: Box<dyn Fn() -> SyncTotals + Send>,
     period_start: Instant,
-    /// The CPU time of the flows of reads in the current period and in the previous one.
-    cpu_times: [HashMap<Flow, Duration>; 2],
+    /// The CPU time in the current period and in the previous one.
+    cpu_times: [HashMap<CpuAccount, Duration>; 2],
+}
+
+/// The jobs that are demoted together.
+#[derive(PartialEq, Eq, Hash)]
+enum CpuAccount {
+    Reads(Flow),
+    Feeds,
+}
+
+impl CpuAccount {
+    fn from_flow(flow: Flow) -> Option<Self> {
+        match flow.class {
+            RequestClass::Read | RequestClass::EventualRead => Some(Self::Reads(flow)),
+            RequestClass::Feed => Some(Self::Feeds),
+            RequestClass::Commit | RequestClass::Cancel | RequestClass::Control => None,
+        }
+    }
 }
 
 type SharedState = Arc<Mutex<PoolState>>;
@@ -95,19 +115,24 @@ impl PoolState {
     }
 
     fn is_demoted(&self, flow: Flow) -> bool {
-        self.cpu_times.iter().any(|times| times.get(&flow) >= Some(&MAX_PERIOD_CPU_TIME))
+        CpuAccount::from_flow(flow).is_some_and(|account| {
+            self.cpu_times.iter().any(|times| times.get(&account) >= Some(&MAX_PERIOD_CPU_TIME))
+        })
     }
 
     fn record_cpu_time(&mut self, flow: Flow, cpu_time: Duration) {
-        if matches!(flow.class, RequestClass::Read | RequestClass::EventualRead) {
-            *self.cpu_times[0].entry(flow).or_default() += cpu_time;
+        if let Some(account) = CpuAccount::from_flow(flow) {
+            *self.cpu_times[0].entry(account).or_default() += cpu_time;
         }
     }
 }
 
 impl Tier {
     fn pop_job(&mut self) -> Option<PoolJob> {
-        let is_ready = |flow| self.thread_counts.get(&flow) < Some(&MAX_FLOW_THREAD_COUNT);
+        let is_ready = |flow: Flow| match flow.class {
+            RequestClass::Feed => self.free_feed_thread_count > 0,
+            _ => self.thread_counts.get(&flow) < Some(&MAX_FLOW_THREAD_COUNT),
+        };
         self.queue.pop_item(0, is_ready).map(|(job, _)| job)
     }
 
@@ -116,6 +141,7 @@ impl Tier {
         let free_thread_count = self.free_thread_count.checked_sub(1)?;
         let job = self.pop_job()?;
         self.free_thread_count = free_thread_count;
+        self.free_feed_thread_count -= usize::from(job.flow.class == RequestClass::Feed);
         if job.flow.class == RequestClass::EventualRead {
             *self.thread_counts.entry(job.flow).or_default() += 1;
         }
@@ -124,6 +150,7 @@ impl Tier {
 
     fn release_job_thread(&mut self, flow: Flow) {
         self.free_thread_count += 1;
+        self.free_feed_thread_count += usize::from(flow.class == RequestClass::Feed);
         if let Some(thread_count @ 2..) = self.thread_counts.remove(&flow) {
             self.thread_counts.insert(flow, thread_count - 1);
         }
@@ -156,6 +183,7 @@ impl JobPool {
                     free_thread_count,
                     collecting_thread_count: 0,
                     thread_counts: HashMap::new(),
+                    free_feed_thread_count: FEED_THREADS_PER_LOOP * loop_count,
                 },
             )
         });

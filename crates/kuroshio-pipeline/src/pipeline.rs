@@ -37,6 +37,8 @@ use crate::{PipelineConfig, PipelineJob, PipelineJobResult, PipelineMetrics, Quo
 
 /// The maintenance runs that one call of `advance_stages` starts, and the unfinished jobs at which it starts none.
 const MAINTENANCE_JOB_COUNT: usize = 64;
+/// The runs that it starts however many databases wait for a visit.
+const MIN_MAINTENANCE_RUN_COUNT: usize = 4;
 /// The shortest wait for a maintenance run. Quorum time advances in steps, so a shorter one would spin.
 const MIN_MAINTENANCE_WAIT_MS: u64 = 10;
 /// The CLOCK steps of one call of `advance_stages`, besides those that make up for the cache's growth.
@@ -567,6 +569,9 @@ impl Pipeline {
         }
         // A share of the runs starts even if other work keeps the workers busy.
         let run_count = MAINTENANCE_JOB_COUNT.saturating_sub(self.context.unfinished_job_count).max(1);
+        // A client's commit joins the end of the same queue as these runs.
+        let free_count = MAINTENANCE_JOB_COUNT.saturating_sub(self.ready_databases.count_databases());
+        let run_count = run_count.min(free_count.max(MIN_MAINTENANCE_RUN_COUNT));
         let QuorumTime { confirmed_ms, estimate_ms, next_round, completed_round, .. } =
             self.context.quorum_time;
         for _ in 0..run_count {

@@ -71,6 +71,43 @@ fn eventual_reads_of_one_database_leave_threads_to_other_flows() {
     assert_eq!(receiver.iter().count(), 2 * NORMAL_THREAD_COUNT);
 }
 
+fn build_feed_flow(index: u64) -> Flow {
+    Flow { database: DatabaseId(READS.database.0 + index), class: RequestClass::Feed }
+}
+
+#[test]
+fn feeds_are_demoted_by_the_sum_of_their_cpu_times() {
+    let pool = JobPool::new(1, SyncTotals::default).unwrap();
+    let mut state = pool.state.lock();
+    for index in 0..5 {
+        assert!(!state.is_demoted(build_feed_flow(index)));
+        state.record_cpu_time(build_feed_flow(index), MAX_PERIOD_CPU_TIME / 5);
+    }
+    assert!(state.is_demoted(build_feed_flow(5)) && !state.is_demoted(READS));
+}
+
+#[test]
+fn feeds_of_many_databases_leave_threads_to_commits() {
+    let (pool, runtime) =
+        (JobPool::new(1, SyncTotals::default).unwrap(), Builder::new_current_thread().build().unwrap());
+    let _context = runtime.enter();
+    let (lock, (sender, receiver)) = (Arc::new(Mutex::new(())), mpsc::channel());
+    let guard = lock.lock();
+    for index in 0..2 * NORMAL_THREAD_COUNT {
+        let (lock, sender) = (lock.clone(), sender.clone());
+        pool.submit_job(build_feed_flow(index as u64), None, move || {
+            drop(lock.lock());
+            sender.send(()).unwrap();
+        });
+    }
+    let id = TierId { is_demoted: false, has_rounds: false };
+    assert_eq!(pool.state.lock().get_tier(id).free_thread_count, NORMAL_THREAD_COUNT - FEED_THREADS_PER_LOOP);
+    pool.submit_job(COMMITS, None, move || sender.send(()).unwrap());
+    receiver.recv_timeout(Duration::from_secs(30)).unwrap();
+    drop(guard);
+    assert_eq!(receiver.iter().count(), 2 * NORMAL_THREAD_COUNT);
+}
+
 /// A store in which only the key `cached` needs no disk read. It reports each step, and the key `blocker` waits for the test.
 struct ObservedStore {
     events: mpsc::Sender<String>,

@@ -38,8 +38,8 @@ struct JobQueue {
 
 #[derive(Default)]
 pub(super) struct TaskState {
-    /// By `is_read`. Reads may run at a low priority, so a fetch must not wait behind them.
-    job_queues: [JobQueue; 2],
+    /// By [`get_queue_index`].
+    job_queues: [JobQueue; 3],
     /// The waiting and running jobs that are reads.
     pub read_job_count: usize,
     /// The waiting and running jobs that are fetches, and the time since which none of them has finished.
@@ -72,6 +72,11 @@ impl TaskState {
 
 fn is_read(task: &Task) -> bool {
     matches!(task, Task::Read { .. } | Task::ReadGroup(_))
+}
+
+/// Reads and feed pages may run at a low priority, so each has a queue of its own, and a commit waits behind neither.
+fn get_queue_index(task: &Task) -> usize {
+    if matches!(task, Task::ReadFeed { .. }) { 2 } else { usize::from(is_read(task)) }
 }
 
 impl Database {
@@ -154,7 +159,7 @@ impl Database {
             }
             self.tasks.fetch_job_count += 1;
         }
-        let queue = &mut self.tasks.job_queues[usize::from(is_read(&task))];
+        let queue = &mut self.tasks.job_queues[get_queue_index(&task)];
         let job = context.build_job(self.id, task);
         if queue.running_job_count < context.config.max_database_job_count {
             queue.running_job_count += 1;
@@ -182,7 +187,7 @@ impl Database {
             self.tasks.fetch_job_count -= 1;
             self.tasks.fetch_progress_us = context.now.monotonic_us;
         }
-        self.start_next_job(usize::from(is_read(&task)), context);
+        self.start_next_job(get_queue_index(&task), context);
         self.complete_task(task, false, context)
     }
 

@@ -3,7 +3,7 @@
 use kuroshio_proto::*;
 
 use super::host::{Host, build_route};
-use super::scenarios::{DATABASE, build_add, start_host};
+use super::scenarios::{DATABASE, build_add, build_changes, start_host};
 use crate::PipelineConfig;
 
 fn start_default_host() -> Host {
@@ -99,6 +99,25 @@ fn fetch_does_not_wait_for_the_jobs_of_reads() {
     host.send_mutations(DATABASE, vec![build_add()]);
     host.run_evaluation();
     assert_eq!(host.proposed.len(), 1);
+}
+
+#[test]
+fn fetch_does_not_wait_for_the_jobs_of_feed_pages() {
+    let mut host = start_default_host();
+    (0..200).for_each(|_| _ = host.send_mutations(DATABASE, vec![build_add()]));
+    host.run_until_idle();
+    let job_count = PipelineConfig::default().max_database_job_count;
+    (0..2 * job_count).for_each(|_| _ = host.send_request(DATABASE, build_changes(0)));
+    host.advance_pipeline();
+    host.confirm_barrier();
+    host.advance_pipeline();
+    assert_eq!(std::mem::take(&mut host.jobs).len(), job_count);
+    host.replica.store.set_not_cached_probability(1.0);
+    let token = host.send_mutations(DATABASE, vec![build_set(key!["cold"], 1)]);
+    host.run_evaluation();
+    host.commit_entry().expect("the commit is proposed");
+    host.collect_replies();
+    assert!(host.replies.contains_key(&token));
 }
 
 #[test]
