@@ -28,7 +28,7 @@ const DISK_RESERVE_PERCENT: u64 = 10;
 /// The bound on its fixed part. A larger file system adds only what compactions need.
 const MAX_DISK_RESERVE_BYTES: u64 = 4 << 30;
 /// The ratio of the file system to the target size of the log, at least.
-const LOG_SIZE_DIVISOR: u64 = 32;
+const LOG_SIZE_DIVISOR: u64 = 16;
 const MIN_LOG_SEGMENT_BYTES: u64 = 1 << 20;
 /// The margin of a smaller reserve, so that no setting lets requests take the last space.
 const MIN_DISK_MARGIN_BYTES: u64 = 32 << 20;
@@ -218,6 +218,6 @@ mod tests {
         assert_eq!(build_log_options(25 * GIB).target_size_bytes, LogOptions::default().target_size_bytes);
         let options = build_log_options(GIB);
         assert_eq!(options.target_size_bytes, GIB / LOG_SIZE_DIVISOR);
-        assert_eq!(options.max_spare_segment_count * options.segment_bytes, 40 << 20);
+        assert_eq!(options.max_spare_segment_count * options.segment_bytes, 80 << 20);
     }
 }
