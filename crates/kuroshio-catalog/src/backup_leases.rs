@@ -27,6 +27,7 @@ impl Catalog {
         name: &str,
         revision: u64,
     ) -> Result<(), RequestError> {
+        crate::catalog::require_client_name(name)?;
         // Without the catalog, each attempt would stop the commits for a deletion that cannot follow.
         self.lifecycle.read_compared_database(name, Some(revision)).await?;
         let is_deletable = |record: &Arc<DatabaseRecord>| {

@@ -14,7 +14,7 @@ use futures::future::{self, FutureExt};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use kuroshio_proto::limits::{MAX_BULK_DATABASE_COUNT, MAX_READ_ENTRY_COUNT};
 use kuroshio_proto::{
-    DatabaseId, InvalidRequest, NodeId, Operation, RegionId, RequestError, Response, ShardId, ShardOperation,
+    DatabaseId, InvalidRequest, KeyRange, NodeId, Operation, RegionId, RequestError, Response, ShardId, ShardOperation,
     Unknown, UnknownReason,
 };
 use kuroshio_routing::ClusterClient;
@@ -31,6 +31,7 @@ use crate::lifecycle::{Lifecycle, MAX_ROUND_COUNT, NameLimiter, build_contention
 use crate::lost_moves::StrayCopies;
 use crate::membership::build_conflict;
 use crate::moves::CONCURRENT_MOVE_COUNT;
+use crate::partitions::PARTITION_NAME_PREFIX;
 use crate::read_lease::ReadLeases;
 use crate::record::{Record, Table};
 use crate::replication::{Contacts, EventLog, PeerClient, PeerServer, get_initial_source, load_stored_copy};
@@ -39,7 +40,7 @@ use crate::succession::SuccessionLog;
 use crate::token_lease::TokenLease;
 use crate::{
     ClusterSpec, ControlStorage, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseState,
-    Grant, Incarnation, MAX_DATABASE_NAME_BYTES, Topology, validate_database_name,
+    Grant, Incarnation, MAX_DATABASE_NAME_BYTES, Topology, is_partition_name, validate_database_name,
 };
 
 /// The databases in one page of [`Catalog::list_databases`].
@@ -89,6 +90,11 @@ pub struct Catalog {
 /// Returns the `DatabaseNotFound` of the database `name`.
 pub fn build_not_found_error(name: &str) -> RequestError {
     build_absence_error(name, None)
+}
+
+/// Refuses a `name` that no client can have created, such as that of a partition, with `DatabaseNotFound`.
+pub(crate) fn require_client_name(name: &str) -> Result<(), RequestError> {
+    validate_database_name(name).map_err(|_| build_not_found_error(name))
 }
 
 /// Like [`build_not_found_error`], with the incarnation to which a client can bind the next creation.
@@ -161,7 +167,7 @@ impl Catalog {
             future::join3(self.watch_own_record(), self.migrate_tokens(), self.fetch_legacy_revocations()),
             self.replicate_copy(),
             self.lifecycle.run_reconciliation(),
-            self.run_move_reconciliation(),
+            future::join(self.run_move_reconciliation(), self.run_partition_reconciliation()),
         )
         .await;
     }
@@ -228,9 +234,9 @@ impl Catalog {
         self.get_topology().get_region_name(region)
     }
 
-    /// Looks `name` up in this node's copy. `None` does not prove that the database is absent.
+    /// Looks `name` up in this node's copy. `None` does not prove that the database is absent. It omits partitions.
     pub fn get_cached_database(&self, name: &str) -> Option<Arc<DatabaseRecord>> {
-        self.cache.get_visible_database(name)
+        self.cache.get_visible_database(name).filter(|_| !is_partition_name(name))
     }
 
     /// Completes when this node's copy names another shard for `name` than at this call.
@@ -247,7 +253,7 @@ impl Catalog {
         }
     }
 
-    /// Calls `visit` for every database and tombstone in this node's copy, in random order.
+    /// Calls `visit` for every database, partition and tombstone in this node's copy, in random order.
     pub fn visit_databases(&self, visit: impl FnMut(&Arc<DatabaseRecord>)) {
         self.cache.visit_databases(visit);
     }
@@ -494,7 +500,7 @@ impl Catalog {
         name: &str,
         mut revision: Option<u64>,
     ) -> Result<(), RequestError> {
-        validate_database_name(name).map_err(|_| build_not_found_error(name))?;
+        require_client_name(name)?;
         let record = self.lifecycle.read_compared_database(name, revision).await?.record;
         // Revision 0 follows a description that found no database, as does that of one which its shard has lost.
         if revision == Some(0)
@@ -655,7 +661,8 @@ impl Catalog {
         limit: usize,
     ) -> Result<(Vec<Arc<DatabaseRecord>>, Option<String>), RequestError> {
         validate_list_limit(limit)?;
-        let mut range = Table::Database.get_range();
+        let mut range =
+ KeyRange { end: Table::Database.build_key(PARTITION_NAME_PREFIX), ..Table::Database.get_range() };
         if let Some(after) = after.filter(|after| !after.is_empty()) {
             validate_database_name(after)?;
             range.start = Table::Database.build_key(after).get_successor();

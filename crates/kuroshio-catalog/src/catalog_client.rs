@@ -206,7 +206,7 @@ impl CatalogClient {
     }
 
     /// Submits all requests at once, and repeats those with a retryable error until `timeout`.
-    pub(crate) async fn call_window(
+    pub async fn call_window(
         &self,
         requests: &[ShardRequest],
         timeout: Duration,

@@ -6,7 +6,7 @@
 use kuroshio_proto::limits::MAX_TTL_MS;
 use kuroshio_proto::transfer::LoadEnd;
 use kuroshio_proto::{
-    DatabaseSettings, InvalidRequest, Operation, RegionId, RequestError, Route, Unknown, UnknownReason,
+    DatabaseSettings, InvalidRequest, Operation, PARTITION_LOAD_ID, RegionId, RequestError, Route, Unknown, UnknownReason,
     is_first_revision,
 };
 use serde::{Deserialize, Serialize};
@@ -213,6 +213,10 @@ impl SettingsUpdate {
     pub(crate) fn validate_ranges(&self) -> Result<(), InvalidRequest> {
         let max_initial_sequence =
             if self.load_id.is_some() { MAX_LOAD_INITIAL_SEQUENCE } else { MAX_INITIAL_SEQUENCE };
+        if [self.load_id, self.next_load_id].contains(&Some(PARTITION_LOAD_ID)) {
+            let message = format!("load_id is {PARTITION_LOAD_ID}, which is reserved for partitions");
+            return Err(InvalidRequest::new(message));
+        }
         let fields = [
             ("max_size_bytes", self.max_size_bytes, 1..=u64::MAX),
             ("max_commits_per_s", self.max_commits_per_s.flatten().map(u64::from), 1..=u64::from(u32::MAX)),

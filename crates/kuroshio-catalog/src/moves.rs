@@ -18,14 +18,14 @@ use kuroshio_proto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::build_not_found_error;
+use crate::catalog::{build_not_found_error, require_client_name};
 use crate::catalog_client::{CatalogClient, Stored};
 use crate::database::require_same_database;
 use crate::lifecycle::{Lifecycle, MAX_ROUND_COUNT, build_contention_error};
 use crate::membership::build_conflict;
 use crate::record::{Record, Table};
 use crate::shard_probe::select_available_shards;
-use crate::{Binding, Catalog, DatabaseRecord, DatabaseState, Grant, Survive, validate_database_name};
+use crate::{Binding, Catalog, DatabaseRecord, DatabaseState, Grant, Survive, is_partition_name};
 
 const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The polls for which a driver waits until its node's copy of the catalog shows the move.
@@ -66,7 +66,7 @@ pub(crate) enum MoveSide {
 
 /// What a request requires of a database's shard.
 #[derive(Clone, Copy)]
-enum Destination {
+pub(crate) enum Destination {
     Shard(ShardId),
     /// Without `Survive`, the database keeps its value.
     Placement(RegionId, Option<Survive>),
@@ -105,6 +105,7 @@ impl Catalog {
         revision: Option<u64>,
         binding: Binding,
     ) -> Result<(), RequestError> {
+        require_client_name(name)?;
         let region =
             self.resolve_topology(&[home_region]).await?.parse_current_region("home_region", home_region)?;
         let check_record = |record: &DatabaseRecord| {
@@ -212,7 +213,7 @@ impl Catalog {
         stream::iter(names).for_each_concurrent(CONCURRENT_MOVE_COUNT, reconcile_move).await;
     }
 
-    async fn start_move(
+    pub(crate) async fn start_move(
         &self,
         name: &str,
         destination: Destination,
@@ -410,7 +411,9 @@ impl Lifecycle {
         &self,
         name: &str,
     ) -> Result<Stored<Arc<DatabaseRecord>>, RequestError> {
-        validate_database_name(name).map_err(|_| build_not_found_error(name))?;
+        if !is_partition_name(name) {
+            require_client_name(name)?;
+        }
         let stored = self.client.read_records(&[Table::Database.build_key(name)]).await?.remove(0);
         let stored = stored.and_then(|stored| stored.convert_record(Record::into_database));
         stored

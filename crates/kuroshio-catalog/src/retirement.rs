@@ -134,7 +134,12 @@ impl Catalog {
     pub async fn fetch_region_databases(&self, name: &str) -> Result<RegionDatabases, RequestError> {
         let region = parse_founded_region(&*self.fetch_topology().await?, name)?;
         let mut databases = RegionDatabases::default();
+        let mut parents = BTreeSet::new();
+        self.visit_databases(|record| parents.extend(record.get_parent()));
+        let parent_names = self.find_database_names(&Vec::from_iter(parents));
         self.visit_databases(|record| {
+            // What affects a partition affects its parent.
+            let name = record.get_parent().and_then(|parent| parent_names.get(&parent)).unwrap_or(&record.name);
             let source = MoveTarget { shard: record.route.shard, survive: record.survive };
             let is_in_region =
                 |side: MoveTarget, survive| (side.shard.get_region(), side.survive) == (region, survive);
@@ -147,13 +152,13 @@ impl Catalog {
                 Some(_) if has_shard(Survive::Zone) => {
                     databases
                         .outgoing
-                        .extend(is_in_region(source, Survive::Zone).then(|| record.name.clone()));
+                        .extend(is_in_region(source, Survive::Zone).then(|| name.clone()));
                     &mut databases.moving
                 }
                 _ if has_shard(Survive::Region) => &mut databases.surviving,
                 _ => return,
             };
-            names.insert(record.name.clone());
+            names.insert(name.clone());
         });
         Ok(databases)
     }

@@ -381,7 +381,7 @@ impl Catalog {
             self.client.cluster.sleep_for(COMPARISON_INTERVAL).await;
             self.missing_databases.lock().retain(|name, (record, _)| {
                 is_leader(record.route.shard)
-                    && self.get_cached_database(name).is_some_and(|current| {
+                    && self.cache.get_visible_database(name).is_some_and(|current| {
                         (current.route, current.revision) == (record.route, record.revision)
                     })
             });

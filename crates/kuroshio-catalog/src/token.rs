@@ -12,7 +12,7 @@ use kuroshio_proto::{InvalidRequest, Unknown, UnknownReason};
 use serde::{Deserialize, Serialize};
 
 use crate::stored_token::StoredToken;
-use crate::{Incarnation, TokenHash, validate_database_name};
+use crate::{Incarnation, TokenHash, is_partition_name, validate_database_name};
 
 /// The scopes of one token.
 pub const MAX_TOKEN_SCOPE_COUNT: usize = 100;
@@ -279,6 +279,7 @@ impl Grant {
     /// Returns whether the caller has `access` to the named database.
     pub fn permits_access(&self, database_name: &str, access: Access) -> bool {
         match self {
+            _ if is_partition_name(database_name) => false,
             Self::ClusterAdmin => true,
             Self::Scoped(record) => {
                 access <= record.definition.access

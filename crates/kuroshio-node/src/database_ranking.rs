@@ -215,8 +215,8 @@ impl Node {
     fn list_matching_records(&self, search: &str) -> Vec<Arc<DatabaseRecord>> {
         let mut records = Vec::new();
         self.get_catalog().visit_databases(|record| {
-            records
-                .extend((record.state.is_visible() && record.name.contains(search)).then(|| record.clone()))
+            let is_listed = record.state.is_visible() && record.get_parent().is_none();
+            records.extend((is_listed && record.name.contains(search)).then(|| record.clone()))
         });
         records
     }
