@@ -220,7 +220,7 @@ paths:
                 allOf: [$ref: "#/components/schemas/Definition", type: object]
                 type: object
                 unevaluatedProperties: false
-                required: [moving_to, move_count, revision, incarnation, leader, replicas, read_replicas, sequence, size_bytes, request_bytes, max_request_bytes, feed_bytes, effective_feed_retention_ms, purge_count, erasure_count]
+                required: [moving_to, move_count, revision, incarnation, leader, replicas, read_replicas, sequence, size_bytes, request_bytes, max_request_bytes, feed_bytes, effective_feed_retention_ms, purge_count, erasure_count, partition_count, buffer_bytes, checkpoint_age_ms]
                 properties:
                   moving_to: {type: [string, "null"], description: The home region that an unfinished move leads to.}
                   move_count: {type: integer, format: int64, description: "The moves that have begun under this name, also automatic ones."}
@@ -236,6 +236,9 @@ paths:
                   feed_bytes: {type: [integer, "null"], format: int64}
                   purge_count: {type: [integer, "null"], format: int64, description: The purges that have rows left to remove.}
                   erasure_count: {type: [integer, "null"], format: int64, description: The erasures that have stored records left to rewrite.}
+                  partition_count: {type: [integer, "null"], format: int64, description: "The partitions that hold its records, or 0 for a database without any."}
+                  buffer_bytes: {type: [integer, "null"], format: int64, description: "The size of the writes that its partitions do not have yet."}
+                  checkpoint_age_ms: {type: [integer, "null"], format: int64, description: "The age of the oldest of those writes, or 0."}
                   effective_feed_retention_ms: {type: [integer, "null"], format: int64, description: "`feed_retention_ms`, or the shorter time that `max_feed_bytes` leaves"}
         default: {$ref: "#/components/responses/Error"}
     delete:

@@ -556,7 +556,8 @@ impl Catalog {
         let mut record = self.resolve_database_as(grant, name).await?;
         let authorized = self.authorize_database(grant, &record)?;
         let (cluster, timeout) = (&self.client.cluster, self.compute_query_timeout());
-        let (database_result, mut shard_result, read_replica_result) = future::join3(
+        let (checkpoint, database_result, mut shard_result, read_replica_result) = future::join4(
+            self.fetch_checkpoint_status(authorized.route, timeout),
             cluster.call_operation(authorized.route, &Operation::Describe, timeout),
             cluster.call_operation(record.route, &Operation::Shard(ShardOperation::Describe), timeout),
             cluster.call_operation(
@@ -622,12 +623,20 @@ impl Catalog {
             Ok(Response::ReadReplicas(nodes)) if record.route == authorized.route.route => nodes,
             _ => Vec::new(),
         };
+        let checkpoint = checkpoint.filter(|_| database.is_some());
+        // A move includes those of the partitions, which may end later.
+        let has_partitions = checkpoint.as_ref().is_some_and(|status| status.is_partitioned);
+        let destination = (record.move_target.map(|target| target.shard.get_region()))
+            .or_else(|| (has_partitions && self.has_displaced_partition(&record)).then_some(record.home_region));
         Ok(DatabaseDescription {
+            partition_count: checkpoint.as_ref().map(|status| status.map.partitions.len() as u64),
+            buffer_bytes: checkpoint.as_ref().map(|status| status.active_bytes + status.frozen_bytes),
+            checkpoint_age_ms: checkpoint.map(|status| status.checkpoint_age_ms),
             name: record.name.clone(),
             home_region: topology.get_region_name(record.home_region),
             survive: record.survive,
             settings: record.settings.clone(),
-            moving_to: record.move_target.map(|target| topology.get_region_name(target.shard.get_region())),
+            moving_to: destination.map(|region| topology.get_region_name(region)),
             move_count: record.move_count.max(database.as_ref().map_or(0, |status| status.move_count)),
             revision: record.revision,
             leader: leader.map(|node| topology.get_node_name(node)),

@@ -438,6 +438,12 @@ pub struct DatabaseDescription {
     pub purge_count: Option<u64>,
     /// The erasures that have stored records left to rewrite.
     pub erasure_count: Option<u64>,
+    /// The partitions that hold its records, or 0 for a database without any.
+    pub partition_count: Option<u64>,
+    /// The size of the writes that its partitions do not have yet.
+    pub buffer_bytes: Option<u64>,
+    /// The age of the oldest of those writes, or 0.
+    pub checkpoint_age_ms: Option<u64>,
     /// `feed_retention_ms`, or the shorter time that `max_feed_bytes` leaves, if a leader answered.
     pub effective_feed_retention_ms: Option<u64>,
     /// The leader gives no bundle after `sequence` an earlier commit time. It is 0 if no leader answered.

@@ -7,14 +7,15 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use kuroshio_proto::{DatabaseId, DatabaseSettings, PARTITION_LOAD_ID, RequestError, Route, ShardId};
+use kuroshio_proto::{CheckpointStatus, CheckpointStep, FencedRoute, Operation, ProtocolVersion, RegionId, Response, DatabaseId, DatabaseSettings, PARTITION_LOAD_ID, RequestError, Route, ShardId};
 
 use crate::database::PlannedChange;
 use crate::membership::build_conflict;
 use crate::moves::{CONCURRENT_MOVE_COUNT, Destination};
-use crate::{Catalog, DatabaseRecord, DatabaseState, Incarnation, MoveTarget};
+use crate::{Catalog, DatabaseRecord, DatabaseState, Incarnation, MoveTarget, Topology};
 
 /// The first character of a partition's name. It sorts after all that [`crate::validate_database_name`] accepts.
 pub(crate) const PARTITION_NAME_PREFIX: &str = "~";
@@ -91,6 +92,15 @@ impl DatabaseRecord {
 /// A partition that is not deleted.
 type Partition = (PartitionName, Arc<DatabaseRecord>);
 
+impl Topology {
+    /// Returns the round-trip time from `region` to the most distant replica of `shard`.
+    pub fn get_max_replica_rtt(&self, region: RegionId, shard: ShardId) -> Duration {
+        let members = self.shards.get(&shard).into_iter().flat_map(|record| &record.members);
+        let regions = members.map(|member| member.get_region()).chain([shard.get_region()]);
+        Duration::from_secs_f64(regions.map(|other| self.get_rtt_ms(region, other)).fold(0.0, f64::max) / 1000.0)
+    }
+}
+
 impl Catalog {
     /// Creates the partitions `names` in the region and mode of `parent_shard`, and returns their routes. It is safe to
     /// repeat. A partition that has been deleted is a `Conflict`.
@@ -144,6 +154,18 @@ impl Catalog {
     /// Returns the partitions of `parent` that this node's copy has. It scans all databases.
     pub fn list_partitions(&self, parent: DatabaseId) -> Vec<PartitionName> {
         self.group_partitions().remove(&parent).into_iter().flatten().map(|(name, _)| name).collect()
+    }
+
+    /// Returns the buffers and the map of the database at `route`, if its leader answers.
+    pub(crate) async fn fetch_checkpoint_status(&self, route: FencedRoute, timeout: Duration) -> Option<CheckpointStatus> {
+        if self.get_cluster_version() < ProtocolVersion::V9 {
+            return Some(CheckpointStatus::default());
+        }
+        let operation = Operation::Checkpoint(Box::new(CheckpointStep::Describe));
+        match self.client.cluster.call_operation(route, &operation, timeout).await {
+            Ok(Response::Checkpoint(status)) => Some(*status),
+            _ => None,
+        }
     }
 
     /// Returns whether this node's copy has a partition of `parent` outside the parent's region or mode.

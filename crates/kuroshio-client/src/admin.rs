@@ -68,6 +68,12 @@ pub struct DatabaseDescription {
     pub purge_count: Option<u64>,
     /// The erasures that have stored records left to rewrite.
     pub erasure_count: Option<u64>,
+    /// The partitions that hold its records, or 0 for a database without any.
+    pub partition_count: Option<u64>,
+    /// The size of the writes that its partitions do not have yet.
+    pub buffer_bytes: Option<u64>,
+    /// The age of the oldest of those writes, or 0.
+    pub checkpoint_age_ms: Option<u64>,
     /// `feed_retention_ms`, or the shorter time that `max_feed_bytes` leaves, if a leader answered.
     pub effective_feed_retention_ms: Option<u64>,
     /// The home region that an unfinished move leads to.
@@ -275,6 +281,9 @@ impl Client {
             feed_bytes,
             purge_count,
             erasure_count,
+            partition_count,
+            buffer_bytes,
+            checkpoint_age_ms,
             effective_feed_retention_ms,
             moving_to,
             move_count,
@@ -299,6 +308,9 @@ impl Client {
             feed_bytes,
             purge_count,
             erasure_count,
+            partition_count,
+            buffer_bytes,
+            checkpoint_age_ms,
             effective_feed_retention_ms,
             moving_to,
             move_count,

@@ -258,6 +258,12 @@ impl NodeCore {
                 ReplicaOutput::DriveMove(assignment) => {
                     outputs.actions.push(NodeOutput::DriveMove(assignment))
                 }
+                ReplicaOutput::DriveCheckpoint(assignment) => {
+                    outputs.actions.push(NodeOutput::DriveCheckpoint(assignment))
+                }
+                ReplicaOutput::FetchBase(term, fetches) => {
+                    outputs.actions.push(NodeOutput::FetchBase(handle.clone(), term, fetches))
+                }
                 ReplicaOutput::Removed => flow = ControlFlow::Break(()),
             }
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_proto::{LivenessProbe, MoveAssignment, NodeId};
+use kuroshio_proto::{BaseFetch, CheckpointAssignment, LivenessProbe, MoveAssignment, NodeId};
 use kuroshio_read_replica::ReadReplicaTask;
 use kuroshio_replica::{Job, MessagePriority};
 use kuroshio_routing::{Delivery, MessageId, ResultSink, ServiceId};
@@ -47,6 +47,11 @@ pub enum NodeOutput {
     ProbeLiveness(Arc<ShardHandle>, LivenessProbe),
     /// Start a task that drives the move.
     DriveMove(MoveAssignment),
+    /// Start a task that drives the checkpoint.
+    DriveCheckpoint(CheckpointAssignment),
+    /// Start a task that performs the fetches, and gives [`ShardInput::BaseFetched`](crate::ShardInput::BaseFetched) with
+    /// this Raft term to the shard.
+    FetchBase(Arc<ShardHandle>, u64, Vec<BaseFetch>),
     /// Start a task that runs the read replica.
     RunReadReplica(ReadReplicaTask),
 }

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Wake};
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::task::AtomicWaker;
-use kuroshio_proto::{IncomingRequest, LivenessProbe, NodeId, Now, PeerLiveness, ReplyAddress, ShardId};
+use kuroshio_proto::{BaseResult, IncomingRequest, LivenessProbe, NodeId, Now, PeerLiveness, ReplyAddress, ShardId};
 use kuroshio_replica::{JobResult, Replica, ReplicaMetrics, ReplicaStatus, Role};
 use parking_lot::Mutex;
 
@@ -30,6 +30,8 @@ pub enum ShardInput {
     ProbeFinished(LivenessProbe, PeerLiveness),
     /// A job has finished.
     JobFinished(JobResult),
+    /// Fetches of this Raft term have ended. Each result has the id of its fetch.
+    BaseFetched(u64, Vec<(u64, BaseResult)>),
     /// The shard's founding was abandoned.
     Discard,
     /// See [`ShardInput::from_call`].

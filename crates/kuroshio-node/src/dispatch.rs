@@ -151,6 +151,17 @@ impl Node {
                 let node = self.share_node();
                 tokio::spawn(async move { charge_task(&node.activity, database, replica).await });
             }
+            NodeOutput::DriveCheckpoint(assignment) => {
+                let node = self.share_node();
+                tokio::spawn(async move { node.checkpoint_driver.wait().drive_checkpoint(assignment).await });
+            }
+            NodeOutput::FetchBase(handle, term, fetches) => {
+                let node = self.share_node();
+                tokio::spawn(async move {
+                    let deliver_results = |results| node.send_shard_input(&handle, ShardInput::BaseFetched(term, results));
+                    node.base_fetcher.wait().perform_fetches(fetches, deliver_results).await
+                });
+            }
             NodeOutput::DriveMove(assignment) => {
                 let node = self.share_node();
                 tokio::spawn(async move { node.move_driver.wait().drive_move(assignment).await });

@@ -152,6 +152,7 @@ impl Node {
         warnings.extend(self.describe_missing_databases());
         warnings.extend(self.describe_diverged_databases());
         warnings.extend(self.describe_unlisted_databases());
+        warnings.extend(self.describe_stalled_checkpoints());
         warnings.extend(self.describe_time_leads());
         if disk.is_full() {
             warnings.push(format!(

@@ -41,6 +41,7 @@ mod metrics;
 mod metrics_latency;
 mod migration;
 mod node;
+mod partitions;
 mod scan_monitor;
 mod scheduling;
 mod server;

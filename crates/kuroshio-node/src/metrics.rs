@@ -120,6 +120,22 @@ fn register_node_metrics(registry: &mut Registry, node: &Node) {
         add_counter "moves_completed" "Moves that this node completed" = moves.completed_count;
         add_counter "moves_aborted" "Moves that this node aborted" = moves.aborted_count;
     });
+    register_metrics!(registry, [(Labels::new(), node.checkpoint_driver.wait().get_metrics())], |checkpoints| {
+        add_gauge "checkpoints_running" "Frozen buffers that this node now writes to partitions" = checkpoints.running_count;
+        add_gauge "checkpoint_buffer_bytes" "Their total size" = checkpoints.frozen_bytes;
+        add_gauge "checkpoint_partitions" "The partitions of their databases" = checkpoints.partition_count;
+        add_gauge "checkpoint_age_seconds" "The age of their oldest write" = checkpoints.max_age_ms as f64 / 1000.0;
+        add_counter "checkpoints_completed" "Buffers that this node has written and dropped" = checkpoints.completed_count;
+        add_counter "checkpoint_flushed_bytes" "The records that it has written from buffers" = checkpoints.flushed_bytes;
+        add_counter "checkpoint_copied_bytes" "The records that its splits of partitions have copied" = checkpoints.copied_bytes;
+    });
+    register_metrics!(registry, [(Labels::new(), node.base_fetcher.wait().get_metrics())], |fetches| {
+        add_counter "partition_fetches" "Reads of partitions for the databases that this node leads" = fetches.fetch_count;
+        add_counter "partition_unavailable_fetches" "Those without an answer" = fetches.unavailable_count;
+        add_counter "partition_mismatched_fetches" "Those that found another checkpoint than their snapshot has" = fetches.mismatch_count;
+        add_counter "partition_requests" "The requests into which they were batched" = fetches.request_count;
+        add_counter "partition_hedged_requests" "Late ones that were also sent to a follower" = fetches.hedge_count;
+    });
     let expiries = node.credentials.list_expiries().into_iter();
     let expiries: Vec<_> =
         expiries.map(|(section, time_s)| (vec![("section", section.to_owned())], time_s)).collect();

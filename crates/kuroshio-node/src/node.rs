@@ -12,6 +12,7 @@ use kuroshio_core::{CoreConfig, NodeCore};
 use kuroshio_feed::{FeedConfig, FeedHub};
 use kuroshio_gateway::GatewayMemory;
 use kuroshio_moves::{MoveConfig, MoveDriver};
+use kuroshio_partitions::{BaseFetcher, CheckpointDriver};
 use kuroshio_proto::{DiskId, NodeId, ShardId};
 use kuroshio_replica::Replica;
 use kuroshio_rocksdb::{RocksOptions, RocksStore};
@@ -33,6 +34,7 @@ use crate::data_directory::{DataDirectory, DiskOwner};
 use crate::job_pool::JobPool;
 use crate::maintenance::{build_log_options, measure_file_system};
 use crate::memory::MemoryShares;
+use crate::partitions::{build_buffer_config, build_checkpoint_config};
 use crate::scan_monitor::ScanMonitor;
 use crate::scheduling::{ThreadClass, set_thread_class};
 use crate::status::DiskReport;
@@ -82,6 +84,8 @@ pub(crate) struct Node {
     catalog: OnceLock<Arc<Catalog>>,
     pub feeds: OnceLock<Arc<FeedHub>>,
     pub move_driver: OnceLock<MoveDriver>,
+    pub checkpoint_driver: OnceLock<CheckpointDriver>,
+    pub base_fetcher: OnceLock<BaseFetcher>,
     pub transport: OnceLock<Transport>,
     self_reference: Weak<Self>,
 }
@@ -189,6 +193,8 @@ impl Node {
             catalog: OnceLock::new(),
             feeds: OnceLock::new(),
             move_driver: OnceLock::new(),
+            checkpoint_driver: OnceLock::new(),
+            base_fetcher: OnceLock::new(),
             transport: OnceLock::new(),
             self_reference: self_reference.clone(),
             config,
@@ -214,6 +220,9 @@ impl Node {
                 move_config,
             )
         });
+        let (catalog, checkpoint_config) = (node.get_catalog(), build_checkpoint_config(&node.config.placement));
+        node.checkpoint_driver.get_or_init(|| CheckpointDriver::new(node.clone(), catalog.clone(), checkpoint_config));
+        node.base_fetcher.get_or_init(|| BaseFetcher::new(node.clone(), catalog.clone()));
         Ok((node, recovered_shards))
     }
 
@@ -265,6 +274,7 @@ fn build_core_config(
 ) -> CoreConfig {
     let defaults = CoreConfig::new(id, disk, rand::random());
     let (tuning, snapshot_mib_per_s) = (config.tuning.clone(), config.placement.snapshot_mib_per_s);
+    let buffer_config = build_buffer_config(&config.placement);
     let member_timeout_us = config.testing.member_timeout_ms.map(|ms| u64::from(ms) * 1000);
     CoreConfig {
         router: RouterConfig { max_pending_bytes: memory.router_bytes, ..config.routing },
@@ -273,6 +283,7 @@ fn build_core_config(
         replica_memory_bytes: Some(memory.replica_bytes),
         adjust_replica_config: Box::new(move |config| {
             config.disk_budget = disk_budget.clone();
+            config.pipeline.buffers = buffer_config;
             config.pipeline.speculation = tuning.speculation.unwrap_or(config.pipeline.speculation);
             config.max_snapshot_bytes_per_s =
                 snapshot_mib_per_s.map_or(config.max_snapshot_bytes_per_s, |rate| u64::from(rate) << 20);

@@ -1,5 +1,7 @@
 //! The part of the catalog that partitions need.
 
+use std::time::Duration;
+
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use kuroshio_catalog::{Catalog, PartitionName};
@@ -9,6 +11,9 @@ use kuroshio_proto::{DatabaseId, PartitionEntry, RequestError, Route, ShardId};
 pub trait PartitionDirectory: Send + Sync {
     /// See [`Catalog::get_partition_route`].
     fn get_partition_route(&self, name: &str) -> Option<Route>;
+
+    /// Returns the round-trip time from this node to the most distant replica of `shard`.
+    fn get_round_trip(&self, shard: ShardId) -> Duration;
 
     /// See [`Catalog::list_partitions`].
     fn list_partitions(&self, parent: DatabaseId) -> Vec<PartitionName>;
@@ -32,6 +37,10 @@ pub trait PartitionDirectory: Send + Sync {
 impl PartitionDirectory for Catalog {
     fn get_partition_route(&self, name: &str) -> Option<Route> {
         self.get_partition_route(name)
+    }
+
+    fn get_round_trip(&self, shard: ShardId) -> Duration {
+        self.get_topology().get_max_replica_rtt(self.get_own_region(), shard)
     }
 
     fn list_partitions(&self, parent: DatabaseId) -> Vec<PartitionName> {

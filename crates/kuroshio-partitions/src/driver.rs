@@ -42,6 +42,8 @@ pub struct CheckpointDriver {
 struct RunningCheckpoint {
     /// The monotonic time of the oldest write that only the buffers hold. It may precede the clock's origin.
     oldest_write_us: Option<i64>,
+    frozen_bytes: u64,
+    partition_count: u64,
     /// The error of the latest attempt, once [`STALL_FAILURE_COUNT`] have failed in a row.
     stall_cause: Option<String>,
 }
@@ -51,6 +53,10 @@ struct RunningCheckpoint {
 pub struct CheckpointMetrics {
     /// The checkpoints that it now drives.
     pub running_count: u64,
+    /// The size of their frozen buffers.
+    pub frozen_bytes: u64,
+    /// The partitions of their maps.
+    pub partition_count: u64,
     /// The age of the oldest write that one of those has yet to drop from its buffer.
     pub max_age_ms: u64,
     /// The checkpoints whose buffer it has dropped.
@@ -104,7 +110,10 @@ impl CheckpointDriver {
                 Ok(status) if status.term != term || status.frozen_id != Some(frozen_id) => break,
                 Ok(status) => {
                     let oldest_write_us = self.read_time_us() - 1000 * status.checkpoint_age_ms as i64;
-                    self.running.lock().entry(key).or_default().oldest_write_us = Some(oldest_write_us);
+                    self.running.lock().entry(key).and_modify(|running| {
+                        (running.oldest_write_us, running.frozen_bytes) = (Some(oldest_write_us), status.frozen_bytes);
+                        running.partition_count = status.map.partitions.len() as u64;
+                    });
                     let checkpoint = Checkpoint { driver: self, owner: route, frozen_id, status };
                     checkpoint.run_attempt(&mut delayed_version).await
                 }
@@ -131,6 +140,8 @@ impl CheckpointDriver {
         let oldest_write_us = running.values().filter_map(|checkpoint| checkpoint.oldest_write_us).min();
         CheckpointMetrics {
             running_count: running.len() as u64,
+            frozen_bytes: running.values().map(|checkpoint| checkpoint.frozen_bytes).sum(),
+            partition_count: running.values().map(|checkpoint| checkpoint.partition_count).sum(),
             max_age_ms: oldest_write_us.map_or(0, |write_us| (now_us - write_us).max(0) as u64 / 1000),
             ..*self.metrics.lock()
         }

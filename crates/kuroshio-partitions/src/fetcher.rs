@@ -165,7 +165,7 @@ impl BaseFetcher {
     /// Returns the values of the keys of all fetches, and the ranges of the first.
     async fn read_group(&self, route: Route, group: &[BaseFetch]) -> Result<BasePage, ReadFailure> {
         let keys = Vec::from_iter(group.iter().flat_map(|fetch| &fetch.keys).cloned());
-        let deadline_us = self.read_time_us() + u64::from(group[0].timeout_ms) * 1000;
+        let deadline_us = self.read_time_us() + self.extend_timeout(route, Duration::from_millis(group[0].timeout_ms.into())).as_micros() as u64;
         // Each request is checked on its own, so they need not come from one state.
         let request_count = keys.len().div_ceil(MAX_REQUEST_KEY_COUNT).max(1);
         let mut key_chunks = keys.chunks(MAX_REQUEST_KEY_COUNT);
@@ -273,13 +273,18 @@ impl BaseFetcher {
     async fn probe_shard(&self, route: Route) {
         let probe = build_request(route, &Operation::Read(build_partition_read(&[], &[], Consistency::Eventual)));
         let is_needed = || self.state.lock().silent_shards[&route.shard] + PROBE_IDLE_TIMEOUT_US > self.read_time_us();
-        while let Err(RequestError::Unknown(error)) = self.send_read(probe.clone(), PROBE_TIMEOUT).await
+        while let Err(RequestError::Unknown(error)) = self.send_read(probe.clone(), self.extend_timeout(route, PROBE_TIMEOUT)).await
             && error.reason.is_retryable()
             && is_needed()
         {
             self.client.sleep_backoff(0).await;
         }
         self.state.lock().silent_shards.remove(&route.shard);
+    }
+
+    /// Adds the trips to a partition in another region, as during a move: those of two reads, and of a read barrier.
+    fn extend_timeout(&self, route: Route, timeout: Duration) -> Duration {
+        timeout + 3 * self.directory.get_round_trip(route.shard)
     }
 
     fn read_time_us(&self) -> u64 {

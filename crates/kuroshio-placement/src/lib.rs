@@ -53,6 +53,10 @@ pub struct PlacementConfig {
     pub hot_requests_per_s: u32,
     /// The size at which a database is large.
     pub large_database_mib: u32,
+    /// The size from which a database gets partitions, which then have at most that size. With 0, which is for tests, every
+    /// database gets many tiny ones. It is unset because a direct restore is missing, and several kinds of requests are
+    /// slow; set it where a database would outgrow a disk (`journal/decisions/checkpoint-driver.md`).
+    pub max_local_database_mib: Option<u32>,
     /// An upper limit of the rate at which one replica catches up. Without one, only the commit latency limits it.
     pub snapshot_mib_per_s: Option<u32>,
 }
@@ -67,6 +71,7 @@ impl Default for PlacementConfig {
             hot_cpu_percent: 10,
             hot_requests_per_s: 10_000,
             large_database_mib: 4_096,
+            max_local_database_mib: None,
             snapshot_mib_per_s: None,
         }
     }

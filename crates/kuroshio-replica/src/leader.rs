@@ -313,10 +313,10 @@ impl Leader {
         self.withheld_since_us =
             pipeline.is_entry_withheld().then(|| self.withheld_since_us.unwrap_or(time_us));
         context.outbox.replies.append(&mut pipeline.take_replies());
-        context
-            .outbox
-            .outputs
-            .extend(pipeline.take_move_assignments().into_iter().map(ReplicaOutput::DriveMove));
+        let (outputs, fetches) = (&mut context.outbox.outputs, pipeline.take_base_fetches());
+        outputs.extend(pipeline.take_move_assignments().into_iter().map(ReplicaOutput::DriveMove));
+        outputs.extend(pipeline.take_checkpoint_assignments().into_iter().map(ReplicaOutput::DriveCheckpoint));
+        outputs.extend((!fetches.is_empty()).then_some(ReplicaOutput::FetchBase(term, fetches)));
         self.quorum_clock.requested_round = pipeline.get_requested_round();
         self.schedule_clock_round(context);
         if self.barriers.back().is_some_and(|&(round, _)| round > self.round) {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub use kuroshio_proto::MessagePriority;
-use kuroshio_proto::{
+use kuroshio_proto::{BaseFetch, CheckpointAssignment, 
     Flow, LivenessProbe, MoveAssignment, NodeId, Now, ReplyAddress, ShardReply, TransitGuard, Unknown,
     UnknownReason, codec,
 };
@@ -52,6 +52,10 @@ pub enum ReplicaOutput {
     },
     /// Starts a task on this node that drives a move (`MoveDriver::drive_move` of `kuroshio-moves`).
     DriveMove(MoveAssignment),
+    /// Starts a task on this node that drives a checkpoint (`CheckpointDriver::drive_checkpoint` of `kuroshio-partitions`).
+    DriveCheckpoint(CheckpointAssignment),
+    /// Passes one result of each fetch to `Replica::handle_base_results`, with the Raft term.
+    FetchBase(u64, Vec<BaseFetch>),
     /// The replica is no member and holds no data. The host drops it.
     Removed,
 }

@@ -24,7 +24,7 @@ mod truncation;
 mod unapplied_entries;
 
 use bytes::Bytes;
-use kuroshio_proto::{NodeId, Now};
+use kuroshio_proto::{BaseResult, NodeId, Now};
 use kuroshio_storage::{LogReader, StorageError};
 use rand::rngs::SmallRng;
 
@@ -254,6 +254,17 @@ impl Replica {
             self.activate_membership(index);
             self.context.raft.on_persist_entries(index, term);
             self.process_raft_changes();
+        }
+    }
+
+    /// Processes results of a [`ReplicaOutput::FetchBase`] of `term`, each with the id of its fetch.
+    pub fn handle_base_results(&mut self, now: Now, term: u64, results: Vec<(u64, BaseResult)>) {
+        self.context.update_time(now);
+        let leader = self.role.as_leader_mut().filter(|leader| leader.term == term);
+        if let Some(pipeline) = leader.and_then(|leader| leader.pipeline.as_mut()) {
+            for (id, result) in results {
+                pipeline.handle_base_result(self.context.clock.now, id, result);
+            }
         }
     }
 

@@ -61,6 +61,12 @@ export interface DatabaseDescription extends DatabaseRecord {
   purgeCount: Integer | null;
   /** The erasures that have stored records left to rewrite. */
   erasureCount: Integer | null;
+  /** The partitions that hold its records, or 0 for a database without any. */
+  partitionCount: Integer | null;
+  /** The size of the writes that its partitions do not have yet. */
+  bufferBytes: Integer | null;
+  /** The age of the oldest of those writes, or 0. */
+  checkpointAgeMs: Integer | null;
   /** `feedRetentionMs`, or the shorter time that `maxFeedBytes` leaves. */
   effectiveFeedRetentionMs: Integer | null;
 }
@@ -116,6 +122,9 @@ interface WireDatabaseDescription extends WireDatabaseRecord {
   feed_bytes: WireInteger | null;
   purge_count: WireInteger | null;
   erasure_count: WireInteger | null;
+  partition_count?: WireInteger | null;
+  buffer_bytes?: WireInteger | null;
+  checkpoint_age_ms?: WireInteger | null;
   effective_feed_retention_ms: WireInteger | null;
 }
 
@@ -207,6 +216,9 @@ export function decodeDescription(reply: WireDatabaseDescription): DatabaseDescr
     feedBytes: reply.feed_bytes === null ? null : decodeInteger(reply.feed_bytes),
     purgeCount: reply.purge_count === null ? null : decodeInteger(reply.purge_count),
     erasureCount: reply.erasure_count === null ? null : decodeInteger(reply.erasure_count),
+    partitionCount: decodeOptionalInteger(reply.partition_count),
+    bufferBytes: decodeOptionalInteger(reply.buffer_bytes),
+    checkpointAgeMs: decodeOptionalInteger(reply.checkpoint_age_ms),
     effectiveFeedRetentionMs:
       reply.effective_feed_retention_ms === null ? null : decodeInteger(reply.effective_feed_retention_ms),
   };
@@ -241,4 +253,9 @@ export function requireConfirmation(unconfirmedNodes: string[], risk: string): v
 
 export function decodeMoveReply(reply: object): void {
   if (!("moving_to" in reply)) throw new TypeError("the reply lacks the field moving_to");
+}
+
+/** A node of an earlier release omits the field. */
+function decodeOptionalInteger(integer: WireInteger | null | undefined): Integer | null {
+  return integer === null || integer === undefined ? null : decodeInteger(integer);
 }

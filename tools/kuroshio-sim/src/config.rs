@@ -7,6 +7,7 @@ use std::time::Duration;
 use kuroshio_catalog::{ClusterSpec, NodeSpec, RegionSpec, ShardSpec, Survive, TokenHash};
 use kuroshio_feed::FeedConfig;
 use kuroshio_moves::MoveConfig;
+use kuroshio_partitions::CheckpointConfig;
 use kuroshio_pipeline::PipelineConfig;
 use kuroshio_placement::PlacementConfig;
 use kuroshio_proto::{DiskId, NodeId, ProtocolVersion, RegionId, ShardId};
@@ -40,6 +41,8 @@ pub struct SimulationConfig {
     pub has_ticks: bool,
     /// The limits of every move driver.
     pub moves: MoveConfig,
+    /// The limits of every checkpoint driver.
+    pub checkpoints: CheckpointConfig,
     /// The settings of every feed hub.
     pub feeds: FeedConfig,
     /// The memory of a node's feed windows.
@@ -120,6 +123,7 @@ impl SimulationConfig {
             router_count: NonZeroU8::MIN,
             has_ticks: true,
             moves: MoveConfig::default(),
+            checkpoints: CheckpointConfig::from_local_limit(u64::MAX),
             feeds: FeedConfig::default(),
             feed_window_bytes: 16 << 20,
             feed_page_bytes: 24 << 20,

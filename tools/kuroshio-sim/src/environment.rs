@@ -12,7 +12,7 @@ use crate::event::{Event, EventQueue};
 use crate::executor::Executor;
 use crate::fault::FaultModel;
 use crate::network::Network;
-use crate::node::{ProcessId, ProcessInput};
+use crate::node::{PartitionRecords, ProcessId, ProcessInput};
 use crate::random::Random;
 use crate::{ClusterHandle, Coverage, Simulation, SimulationConfig};
 
@@ -26,6 +26,8 @@ pub(crate) struct Environment {
     pub joined_specs: BTreeMap<NodeId, Arc<ClusterSpec>>,
     /// The nodes that never start again.
     pub destroyed_nodes: BTreeSet<NodeId>,
+    /// Replaces the catalog's records of partitions in a run without one.
+    pub partition_records: PartitionRecords,
     pub time_us: u64,
     pub random: Random,
     pub queue: EventQueue,
@@ -50,6 +52,7 @@ impl Environment {
             announced_shards: BTreeMap::new(),
             joined_specs: BTreeMap::new(),
             destroyed_nodes: BTreeSet::new(),
+            partition_records: PartitionRecords::default(),
             time_us: 0,
             queue: EventQueue::default(),
             executor: Executor::default(),

@@ -171,6 +171,9 @@ pub async fn describe_database(
         object.add_field("feed_bytes", &database.feed_bytes);
         object.add_field("purge_count", &database.purge_count);
         object.add_field("erasure_count", &database.erasure_count);
+        object.add_field("partition_count", &database.partition_count);
+        object.add_field("buffer_bytes", &database.buffer_bytes);
+        object.add_field("checkpoint_age_ms", &database.checkpoint_age_ms);
         object.add_field("effective_feed_retention_ms", &database.effective_feed_retention_ms);
     }))
 }

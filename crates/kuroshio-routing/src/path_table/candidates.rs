@@ -300,14 +300,15 @@ impl PathTable {
             return Vec::new();
         }
         // The leader's state is the freshest, so an eventual read prefers only a replica that saves a trip to another region.
-        if request.request.allows_follower {
+        let &ShardRequest { allows_follower, prefers_follower, .. } = request.request;
+        if allows_follower && !prefers_follower {
             return Vec::from_iter((!shard.leader.is_some_and(is_near)).then_some(self.node));
         }
-        // A feed page for the leader's own router would pass through its node anyway.
-        if !request.request.prefers_follower || shard.leader.is_none_or(|leader| leader == self.node) {
+        // A feed page for the leader's own router would pass through its node anyway. The hedge of a read must avoid the leader.
+        if !prefers_follower || (!allows_follower && shard.leader.is_none_or(|leader| leader == self.node)) {
             return Vec::new();
         }
-        if shard.local_view.is_some() {
+        if shard.local_view.is_some() && shard.leader != Some(self.node) {
             return vec![self.node];
         }
         let is_follower = |&node: &NodeId| Some(node) != shard.leader && is_near(node);

@@ -139,6 +139,9 @@ fn convert_description(description: DatabaseDescription) -> Record {
         ("feed_bytes", json!(description.feed_bytes)),
         ("purge_count", json!(description.purge_count)),
         ("erasure_count", json!(description.erasure_count)),
+        ("partition_count", json!(description.partition_count)),
+        ("buffer_bytes", json!(description.buffer_bytes)),
+        ("checkpoint_age_ms", json!(description.checkpoint_age_ms)),
         ("effective_feed_retention_ms", json!(description.effective_feed_retention_ms)),
     ]);
     record

@@ -15,6 +15,7 @@ use kuroshio_core::{
 };
 use kuroshio_feed::FeedHub;
 use kuroshio_moves::MoveDriver;
+use kuroshio_partitions::{BaseFetcher, CheckpointDriver, PartitionDirectory};
 use kuroshio_placement::{NodeSample, PlacementHost, ShardSample};
 use kuroshio_proto::{DiskId, MessagePriority, NodeId, Now, RegionId, RequestError, ShardId, UnknownReason};
 use kuroshio_read_replica::ReadReplicaOutput;
@@ -28,6 +29,7 @@ use super::cpu::{Cpu, TaskId};
 use super::disk::Disk;
 use super::feed_host::create_feed_hub;
 use super::log_host::{LogHost, MAX_STALL_POLL_US};
+use super::partition_directory::SimulatedDirectory;
 use super::placement_host::SimulatedPlacementHost;
 use super::replica_host::ReplicaHost;
 use super::work::{Work, WorkMeter};
@@ -144,6 +146,8 @@ pub(crate) struct Process {
     /// The watermarks that survive a power loss.
     pub stored_watermarks: NodeWatermarks,
     move_driver: Arc<MoveDriver>,
+    checkpoint_driver: Arc<CheckpointDriver>,
+    base_fetcher: Arc<BaseFetcher>,
     clock: Arc<Mutex<Clock>>,
     disk: DiskId,
     pub store: Arc<SegmentedStore>,
@@ -186,8 +190,22 @@ impl Process {
         let core =
             NodeCore::new(core_config, meter.wrap_store(store.clone()), log.get_reader(), budget.clone());
         core.get_watermark_table().restore_watermarks(&disk.watermarks);
+        let partition_directory: Arc<dyn PartitionDirectory> = match catalog.clone() {
+            Some(catalog) => catalog,
+            None => Arc::new(SimulatedDirectory {
+                node: id.node,
+                cluster: client.clone(),
+                topology: environment.founding_topology.clone(),
+                records: environment.partition_records.clone(),
+                shards: environment.spec.shards.iter().map(|shard| shard.id).collect(),
+            }),
+        };
+        let checkpoint_driver =
+            CheckpointDriver::new(client.clone(), partition_directory.clone(), config.checkpoints.clone());
         let mut process = Self {
             id,
+            checkpoint_driver: Arc::new(checkpoint_driver),
+            base_fetcher: Arc::new(BaseFetcher::new(client.clone(), partition_directory.clone())),
             replicas: BTreeMap::new(),
             log: LogHost::new(id, log),
             feeds: create_feed_hub(id, client.clone(), catalog.clone(), environment),
@@ -584,6 +602,19 @@ impl Process {
                         Some(id.node),
                         task.run_replica(cluster, self.feeds.clone(), send_output).boxed_local(),
                     );
+                }
+                NodeOutput::DriveCheckpoint(assignment) => {
+                    let driver = self.checkpoint_driver.clone();
+                    let task = async move { driver.drive_checkpoint(assignment).await };
+                    environment.executor.spawn_task(Some(self.id.node), task.boxed_local());
+                }
+                NodeOutput::FetchBase(shard_handle, term, fetches) => {
+                    let (id, handle, fetcher) = (self.id, environment.handle.clone(), self.base_fetcher.clone());
+                    let deliver_results = move |results| {
+                        handle.send_input(id, ProcessInput::Shard(shard_handle.shard, ShardInput::BaseFetched(term, results)))
+                    };
+                    let task = async move { fetcher.perform_fetches(fetches, deliver_results).await };
+                    environment.executor.spawn_task(Some(id.node), task.boxed_local());
                 }
                 NodeOutput::DriveMove(assignment) => {
                     let driver = self.move_driver.clone();
