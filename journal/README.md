@@ -16,6 +16,7 @@ fixed bug. [Their index](bugs/README.md) lists every file. See also the [bugs th
 - [Verifying every answer of a benchmark](decisions/bench-verifier.md)
 - [The catalog's tree of peers](decisions/catalog-tree.md)
 - [The catalog](decisions/catalog.md)
+- [The checkpoint driver and the fetcher](decisions/checkpoint-driver.md)
 - [The time in a node's own request ids](decisions/cluster-clock.md)
 - [Cold reads](decisions/cold-reads.md)
 - [Cold writes](decisions/cold-writes.md)

@@ -14,8 +14,8 @@ use futures::future::{self, FutureExt};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use kuroshio_proto::limits::{MAX_BULK_DATABASE_COUNT, MAX_READ_ENTRY_COUNT};
 use kuroshio_proto::{
-    DatabaseId, InvalidRequest, KeyRange, NodeId, Operation, RegionId, RequestError, Response, ShardId, ShardOperation,
-    Unknown, UnknownReason,
+    DatabaseId, InvalidRequest, KeyRange, NodeId, Operation, RegionId, RequestError, Response, ShardId,
+    ShardOperation, Unknown, UnknownReason,
 };
 use kuroshio_routing::ClusterClient;
 use parking_lot::{Mutex, RwLock};
@@ -626,8 +626,9 @@ impl Catalog {
         let checkpoint = checkpoint.filter(|_| database.is_some());
         // A move includes those of the partitions, which may end later.
         let has_partitions = checkpoint.as_ref().is_some_and(|status| status.is_partitioned);
-        let destination = (record.move_target.map(|target| target.shard.get_region()))
-            .or_else(|| (has_partitions && self.has_displaced_partition(&record)).then_some(record.home_region));
+        let destination = (record.move_target.map(|target| target.shard.get_region())).or_else(|| {
+            (has_partitions && self.has_displaced_partition(&record)).then_some(record.home_region)
+        });
         Ok(DatabaseDescription {
             partition_count: checkpoint.as_ref().map(|status| status.map.partitions.len() as u64),
             buffer_bytes: checkpoint.as_ref().map(|status| status.active_bytes + status.frozen_bytes),
@@ -671,7 +672,7 @@ impl Catalog {
     ) -> Result<(Vec<Arc<DatabaseRecord>>, Option<String>), RequestError> {
         validate_list_limit(limit)?;
         let mut range =
- KeyRange { end: Table::Database.build_key(PARTITION_NAME_PREFIX), ..Table::Database.get_range() };
+            KeyRange { end: Table::Database.build_key(PARTITION_NAME_PREFIX), ..Table::Database.get_range() };
         if let Some(after) = after.filter(|after| !after.is_empty()) {
             validate_database_name(after)?;
             range.start = Table::Database.build_key(after).get_successor();

@@ -206,11 +206,7 @@ impl CatalogClient {
     }
 
     /// Submits all requests at once, and repeats those with a retryable error until `timeout`.
-    pub async fn call_window(
-        &self,
-        requests: &[ShardRequest],
-        timeout: Duration,
-    ) -> Vec<OperationResult> {
+    pub async fn call_window(&self, requests: &[ShardRequest], timeout: Duration) -> Vec<OperationResult> {
         let deadline_us = self.cluster.read_clock().monotonic_us + timeout.as_micros() as u64;
         let shutdown = Unknown::new(UnknownReason::Unavailable, "the node is shutting down");
         let mut results: Vec<OperationResult> = vec![Err(shutdown.into()); requests.len()];

@@ -6,8 +6,8 @@
 use kuroshio_proto::limits::MAX_TTL_MS;
 use kuroshio_proto::transfer::LoadEnd;
 use kuroshio_proto::{
-    DatabaseSettings, InvalidRequest, Operation, PARTITION_LOAD_ID, RegionId, RequestError, Route, Unknown, UnknownReason,
-    is_first_revision,
+    DatabaseSettings, InvalidRequest, Operation, PARTITION_LOAD_ID, RegionId, RequestError, Route, Unknown,
+    UnknownReason, is_first_revision,
 };
 use serde::{Deserialize, Serialize};
 

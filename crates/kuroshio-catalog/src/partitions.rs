@@ -10,7 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use kuroshio_proto::{CheckpointStatus, CheckpointStep, FencedRoute, Operation, ProtocolVersion, RegionId, Response, DatabaseId, DatabaseSettings, PARTITION_LOAD_ID, RequestError, Route, ShardId};
+use kuroshio_proto::{
+    CheckpointStatus, CheckpointStep, DatabaseId, DatabaseSettings, FencedRoute, Operation,
+    PARTITION_LOAD_ID, ProtocolVersion, RegionId, RequestError, Response, Route, ShardId,
+};
 
 use crate::database::PlannedChange;
 use crate::membership::build_conflict;
@@ -97,7 +100,9 @@ impl Topology {
     pub fn get_max_replica_rtt(&self, region: RegionId, shard: ShardId) -> Duration {
         let members = self.shards.get(&shard).into_iter().flat_map(|record| &record.members);
         let regions = members.map(|member| member.get_region()).chain([shard.get_region()]);
-        Duration::from_secs_f64(regions.map(|other| self.get_rtt_ms(region, other)).fold(0.0, f64::max) / 1000.0)
+        Duration::from_secs_f64(
+            regions.map(|other| self.get_rtt_ms(region, other)).fold(0.0, f64::max) / 1000.0,
+        )
     }
 }
 
@@ -120,7 +125,10 @@ impl Catalog {
             Some(record) => Err(build_conflict(format!("partition {:?} is deleted", record.name))),
         };
         let records = self.change_partitions(names, &plan_creation).await?;
-        Ok(records.into_iter().map(|record| record.expect("a finished creation has a record").route).collect())
+        Ok(records
+            .into_iter()
+            .map(|record| record.expect("a finished creation has a record").route)
+            .collect())
     }
 
     /// Deletes those of the partitions `names` that exist.
@@ -157,7 +165,11 @@ impl Catalog {
     }
 
     /// Returns the buffers and the map of the database at `route`, if its leader answers.
-    pub(crate) async fn fetch_checkpoint_status(&self, route: FencedRoute, timeout: Duration) -> Option<CheckpointStatus> {
+    pub(crate) async fn fetch_checkpoint_status(
+        &self,
+        route: FencedRoute,
+        timeout: Duration,
+    ) -> Option<CheckpointStatus> {
         if self.get_cluster_version() < ProtocolVersion::V9 {
             return Some(CheckpointStatus::default());
         }
@@ -180,7 +192,8 @@ impl Catalog {
     fn group_partitions(&self) -> BTreeMap<DatabaseId, Vec<Partition>> {
         let mut groups = BTreeMap::<_, Vec<Partition>>::new();
         self.visit_databases(|record| {
-            if let Some(name) = PartitionName::parse_name(&record.name).filter(|_| record.state.is_visible()) {
+            if let Some(name) = PartitionName::parse_name(&record.name).filter(|_| record.state.is_visible())
+            {
                 groups.entry(name.parent).or_default().push((name, record.clone()));
             }
         });
@@ -215,7 +228,9 @@ impl Catalog {
     ) -> Result<(), RequestError> {
         let needs_change = |parent: &DatabaseRecord| {
             let mut partitions = partitions.iter();
-            partitions.any(|(name, record)| parent.has_deleted(name.incarnation) || record.must_follow_parent(parent))
+            partitions.any(|(name, record)| {
+                parent.has_deleted(name.incarnation) || record.must_follow_parent(parent)
+            })
         };
         if !self.cache.get_database(parent_name).is_some_and(|parent| needs_change(&parent)) {
             return Ok(());

@@ -139,7 +139,8 @@ impl Catalog {
         let parent_names = self.find_database_names(&Vec::from_iter(parents));
         self.visit_databases(|record| {
             // What affects a partition affects its parent.
-            let name = record.get_parent().and_then(|parent| parent_names.get(&parent)).unwrap_or(&record.name);
+            let name =
+                record.get_parent().and_then(|parent| parent_names.get(&parent)).unwrap_or(&record.name);
             let source = MoveTarget { shard: record.route.shard, survive: record.survive };
             let is_in_region =
                 |side: MoveTarget, survive| (side.shard.get_region(), side.survive) == (region, survive);
@@ -150,9 +151,7 @@ impl Catalog {
                 _ if record.state.get_confirmed_state() != DatabaseState::Active => return,
                 None if has_shard(Survive::Zone) => &mut databases.lost,
                 Some(_) if has_shard(Survive::Zone) => {
-                    databases
-                        .outgoing
-                        .extend(is_in_region(source, Survive::Zone).then(|| name.clone()));
+                    databases.outgoing.extend(is_in_region(source, Survive::Zone).then(|| name.clone()));
                     &mut databases.moving
                 }
                 _ if has_shard(Survive::Region) => &mut databases.surviving,

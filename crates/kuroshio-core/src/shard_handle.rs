@@ -7,7 +7,9 @@ use std::task::{Context, Poll, Wake};
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::task::AtomicWaker;
-use kuroshio_proto::{BaseResult, IncomingRequest, LivenessProbe, NodeId, Now, PeerLiveness, ReplyAddress, ShardId};
+use kuroshio_proto::{
+    BaseResult, IncomingRequest, LivenessProbe, NodeId, Now, PeerLiveness, ReplyAddress, ShardId,
+};
 use kuroshio_replica::{JobResult, Replica, ReplicaMetrics, ReplicaStatus, Role};
 use parking_lot::Mutex;
 

@@ -91,7 +91,9 @@ impl ShardLoop {
                 ShardInput::PeerDisconnected(peer) => self.replica.handle_peer_disconnected(now, peer),
                 ShardInput::LogDurable(write_id) => self.replica.handle_log_durable(now, write_id),
                 ShardInput::JobFinished(result) => self.replica.handle_job_result(now, result)?,
-                ShardInput::BaseFetched(term, results) => self.replica.handle_base_results(now, term, results),
+                ShardInput::BaseFetched(term, results) => {
+                    self.replica.handle_base_results(now, term, results)
+                }
                 ShardInput::ProbeFinished(probe, result) => {
                     self.replica.handle_probe_result(now, probe, result)
                 }

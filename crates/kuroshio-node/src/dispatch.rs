@@ -158,7 +158,8 @@ impl Node {
             NodeOutput::FetchBase(handle, term, fetches) => {
                 let node = self.share_node();
                 tokio::spawn(async move {
-                    let deliver_results = |results| node.send_shard_input(&handle, ShardInput::BaseFetched(term, results));
+                    let deliver_results =
+                        |results| node.send_shard_input(&handle, ShardInput::BaseFetched(term, results));
                     node.base_fetcher.wait().perform_fetches(fetches, deliver_results).await
                 });
             }

@@ -220,8 +220,10 @@ impl Node {
                 move_config,
             )
         });
-        let (catalog, checkpoint_config) = (node.get_catalog(), build_checkpoint_config(&node.config.placement));
-        node.checkpoint_driver.get_or_init(|| CheckpointDriver::new(node.clone(), catalog.clone(), checkpoint_config));
+        let (catalog, checkpoint_config) =
+            (node.get_catalog(), build_checkpoint_config(&node.config.placement));
+        node.checkpoint_driver
+            .get_or_init(|| CheckpointDriver::new(node.clone(), catalog.clone(), checkpoint_config));
         node.base_fetcher.get_or_init(|| BaseFetcher::new(node.clone(), catalog.clone()));
         Ok((node, recovered_shards))
     }

@@ -35,7 +35,9 @@ impl Node {
         let describe_stall = |(database, cause): (kuroshio_proto::DatabaseId, String)| {
             let name = self.get_catalog().find_database_names(&[database]).remove(&database);
             let name = name.unwrap_or_else(|| database.0.to_string());
-            format!("database {name:?} cannot write its buffer to its partitions, and refuses bundles once that is full: {cause}")
+            format!(
+                "database {name:?} cannot write its buffer to its partitions, and refuses bundles once that is full: {cause}"
+            )
         };
         stalls.into_iter().map(describe_stall).collect()
     }

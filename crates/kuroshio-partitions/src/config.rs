@@ -28,7 +28,12 @@ impl CheckpointConfig {
         let (page_bytes, concurrent_partition_count) = (512 << 10, 16);
         if max_local_database_bytes == 0 {
             let safety_delay = Duration::ZERO;
-            return Self { max_partition_bytes: 16 << 10, page_bytes: 2 << 10, concurrent_partition_count, safety_delay };
+            return Self {
+                max_partition_bytes: 16 << 10,
+                page_bytes: 2 << 10,
+                concurrent_partition_count,
+                safety_delay,
+            };
         }
         let share = max_local_database_bytes.min(GIB) as f64 / GIB as f64;
         Self {

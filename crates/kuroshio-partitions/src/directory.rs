@@ -26,11 +26,14 @@ pub trait PartitionDirectory: Send + Sync {
     ) -> BoxFuture<'a, Result<Vec<Route>, RequestError>>;
 
     /// See [`Catalog::delete_partitions`].
-    fn delete_partitions<'a>(&'a self, names: &'a [PartitionName]) -> BoxFuture<'a, Result<(), RequestError>>;
+    fn delete_partitions<'a>(&'a self, names: &'a [PartitionName])
+    -> BoxFuture<'a, Result<(), RequestError>>;
 
     /// Returns the latest known route of `entry`. That of the map serves while this node's copy lacks the partition.
     fn locate_partition(&self, entry: &PartitionEntry) -> Route {
-        self.get_partition_route(&entry.name).filter(|route| route.database == entry.route.database).unwrap_or(entry.route)
+        self.get_partition_route(&entry.name)
+            .filter(|route| route.database == entry.route.database)
+            .unwrap_or(entry.route)
     }
 }
 
@@ -55,7 +58,10 @@ impl PartitionDirectory for Catalog {
         self.create_partitions(parent_shard, names).boxed()
     }
 
-    fn delete_partitions<'a>(&'a self, names: &'a [PartitionName]) -> BoxFuture<'a, Result<(), RequestError>> {
+    fn delete_partitions<'a>(
+        &'a self,
+        names: &'a [PartitionName],
+    ) -> BoxFuture<'a, Result<(), RequestError>> {
         self.delete_partitions(names).boxed()
     }
 }

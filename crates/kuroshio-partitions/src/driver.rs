@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{join, ready};
 use futures::{StreamExt, stream};
 use kuroshio_catalog::{CatalogClient, PartitionName};
 use kuroshio_proto::{
@@ -111,7 +112,8 @@ impl CheckpointDriver {
                 Ok(status) => {
                     let oldest_write_us = self.read_time_us() - 1000 * status.checkpoint_age_ms as i64;
                     self.running.lock().entry(key).and_modify(|running| {
-                        (running.oldest_write_us, running.frozen_bytes) = (Some(oldest_write_us), status.frozen_bytes);
+                        (running.oldest_write_us, running.frozen_bytes) =
+                            (Some(oldest_write_us), status.frozen_bytes);
                         running.partition_count = status.map.partitions.len() as u64;
                     });
                     let checkpoint = Checkpoint { driver: self, owner: route, frozen_id, status };
@@ -150,7 +152,10 @@ impl CheckpointDriver {
     /// Returns the databases whose checkpoints keep failing, each with the latest error.
     pub fn list_stalled_checkpoints(&self) -> Vec<(DatabaseId, String)> {
         let running = self.running.lock();
-        running.iter().filter_map(|(key, checkpoint)| Some((key.0, checkpoint.stall_cause.clone()?))).collect()
+        running
+            .iter()
+            .filter_map(|(key, checkpoint)| Some((key.0, checkpoint.stall_cause.clone()?)))
+            .collect()
     }
 
     fn read_time_us(&self) -> i64 {
@@ -162,7 +167,11 @@ impl CheckpointDriver {
         self.client.call_window(&[build_request(route, operation)], REQUEST_TIMEOUT).await.remove(0)
     }
 
-    async fn perform_step(&self, owner: Route, step: CheckpointStep) -> Result<CheckpointStatus, RequestError> {
+    async fn perform_step(
+        &self,
+        owner: Route,
+        step: CheckpointStep,
+    ) -> Result<CheckpointStatus, RequestError> {
         match self.call_operation(owner, &Operation::Checkpoint(Box::new(step))).await? {
             Response::Checkpoint(status) => Ok(*status),
             _ => Err(build_format_error("expected the status of a checkpoint").into()),
@@ -183,7 +192,8 @@ impl Checkpoint<'_> {
             if let Some(partitions) = self.prepare_map().await? {
                 let version = 1 + driver.client.generate_random_below(u64::MAX);
                 let map = PartitionMap { version, partitions };
-                let status = self.change_owner(CheckpointStep::InstallMap { frozen_id, map_version, map }).await?;
+                let status =
+                    self.change_owner(CheckpointStep::InstallMap { frozen_id, map_version, map }).await?;
                 if status.map.version == version {
                     driver.metrics.lock().installed_map_count += 1;
                     driver.wait_for_safety_delay().await;
@@ -194,7 +204,10 @@ impl Checkpoint<'_> {
             driver.wait_for_safety_delay().await;
             *delayed_version = Some(map_version);
         }
-        self.repeat_until_stable(|| self.status.map.partitions.iter().map(|entry| self.flush_partition(entry))).await?;
+        self.repeat_until_stable(|| {
+            self.status.map.partitions.iter().map(|entry| self.flush_partition(entry)).collect()
+        })
+        .await?;
         // A partition exists only after its checkpoint's freeze, so none of these belongs to a later one than the next status has.
         let partitions = driver.directory.list_partitions(self.owner.database);
         let status = self.change_owner(CheckpointStep::Drop { frozen_id, map_version }).await?;
@@ -210,7 +223,10 @@ impl Checkpoint<'_> {
         let mut attempt_index = 0;
         loop {
             let status = self.driver.perform_step(self.owner, step.clone()).await?;
-            if !status.is_moving || status.term != self.status.term || status.frozen_id != Some(self.frozen_id) {
+            if !status.is_moving
+                || status.term != self.status.term
+                || status.frozen_id != Some(self.frozen_id)
+            {
                 return Ok(status);
             }
             self.driver.client.sleep_backoff(attempt_index).await;
@@ -227,8 +243,9 @@ impl Checkpoint<'_> {
         }
         let mapped = status.map.partitions.iter().filter_map(|entry| PartitionName::parse_name(&entry.name));
         let mapped = BTreeSet::from_iter(mapped);
-        partitions
-            .retain(|name| !mapped.contains(name) && Some(CheckpointId(name.checkpoint_id)) != status.frozen_id);
+        partitions.retain(|name| {
+            !mapped.contains(name) && Some(CheckpointId(name.checkpoint_id)) != status.frozen_id
+        });
         if partitions.is_empty() {
             return;
         }
@@ -240,10 +257,10 @@ impl Checkpoint<'_> {
 
     /// Runs the writes of `build_writes`, which return whether they wrote anything, until a round after the safety delay
     /// writes nothing. So it repeats what a partition loses during the delay.
-    pub(crate) async fn repeat_until_stable<I>(&self, build_writes: impl Fn() -> I) -> Result<(), RequestError>
-    where
-        I: Iterator<Item: Future<Output = Result<bool, RequestError>>>,
-    {
+    pub(crate) async fn repeat_until_stable<F: Future<Output = Result<bool, RequestError>>>(
+        &self,
+        build_writes: impl Fn() -> Vec<F>,
+    ) -> Result<(), RequestError> {
         self.run_concurrently(build_writes()).await?;
         loop {
             self.driver.wait_for_safety_delay().await;
@@ -254,12 +271,12 @@ impl Checkpoint<'_> {
     }
 
     /// Returns the outputs of all `tasks` in order, or the first error. One task that fails or waits delays no other.
-    pub(crate) fn run_concurrently<T, F: Future<Output = Result<T, RequestError>>>(
+    pub(crate) async fn run_concurrently<T>(
         &self,
-        tasks: impl Iterator<Item = F>,
-    ) -> impl Future<Output = Result<Vec<T>, RequestError>> {
-        let tasks = Vec::from_iter(tasks.enumerate().map(|(index, task)| async move { (index, task.await) }));
+        tasks: Vec<impl Future<Output = Result<T, RequestError>>>,
+    ) -> Result<Vec<T>, RequestError> {
+        let tasks = Vec::from_iter((0..).zip(tasks).map(|(index, task)| join(ready::<usize>(index), task)));
         let results = stream::iter(tasks).buffer_unordered(self.driver.config.concurrent_partition_count);
-        async move { results.collect::<BTreeMap<_, _>>().await.into_values().collect() }
+        results.collect::<BTreeMap<_, _>>().await.into_values().collect()
     }
 }

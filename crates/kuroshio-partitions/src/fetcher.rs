@@ -112,13 +112,19 @@ impl BaseFetcher {
 
     /// Gives the id and the result of each of `fetches` to `deliver_results`, once and as soon as it has ended. After a
     /// timeout, it returns only when its probes have ended.
-    pub async fn perform_fetches(&self, fetches: Vec<BaseFetch>, deliver_results: impl Fn(Vec<(u64, BaseResult)>)) {
-        join_all(group_fetches(fetches).into_iter().map(|group| self.perform_group(group, &deliver_results))).await;
+    pub async fn perform_fetches(
+        &self,
+        fetches: Vec<BaseFetch>,
+        deliver_results: impl Fn(Vec<(u64, BaseResult)>),
+    ) {
+        join_all(group_fetches(fetches).into_iter().map(|group| self.perform_group(group, &deliver_results)))
+            .await;
     }
 
     async fn perform_group(&self, group: Vec<BaseFetch>, deliver_results: &impl Fn(Vec<(u64, BaseResult)>)) {
         let route = self.directory.locate_partition(&group[0].partition);
-        let is_silent = self.state.lock().silent_shards.get_mut(&route.shard).map(|us| *us = self.read_time_us());
+        let is_silent =
+            self.state.lock().silent_shards.get_mut(&route.shard).map(|us| *us = self.read_time_us());
         let describe_error = |cause: &dyn std::fmt::Display| {
             BaseError::Unavailable(format!("a partition on shard {} is unavailable: {cause}", route.shard))
         };
@@ -129,7 +135,8 @@ impl BaseFetcher {
                 ReadFailure::Mismatch => BaseError::Mismatch,
                 ReadFailure::Refusal(error) => describe_error(&error),
                 ReadFailure::Timeout(error) => {
-                    starts_probes = self.state.lock().silent_shards.insert(route.shard, self.read_time_us()).is_none();
+                    starts_probes =
+                        self.state.lock().silent_shards.insert(route.shard, self.read_time_us()).is_none();
                     describe_error(&error)
                 }
             }),
@@ -165,7 +172,9 @@ impl BaseFetcher {
     /// Returns the values of the keys of all fetches, and the ranges of the first.
     async fn read_group(&self, route: Route, group: &[BaseFetch]) -> Result<BasePage, ReadFailure> {
         let keys = Vec::from_iter(group.iter().flat_map(|fetch| &fetch.keys).cloned());
-        let deadline_us = self.read_time_us() + self.extend_timeout(route, Duration::from_millis(group[0].timeout_ms.into())).as_micros() as u64;
+        let deadline_us = self.read_time_us()
+            + self.extend_timeout(route, Duration::from_millis(group[0].timeout_ms.into())).as_micros()
+                as u64;
         // Each request is checked on its own, so they need not come from one state.
         let request_count = keys.len().div_ceil(MAX_REQUEST_KEY_COUNT).max(1);
         let mut key_chunks = keys.chunks(MAX_REQUEST_KEY_COUNT);
@@ -179,7 +188,9 @@ impl BaseFetcher {
                 let page = self.read_page(build_read, group, deadline_us).await?;
                 match (page.values.len(), page.ranges.len()) == (keys.len(), ranges.len()) {
                     true => Ok(page),
-                    false => Err(ReadFailure::Refusal(build_format_error("it does not match its read").into())),
+                    false => {
+                        Err(ReadFailure::Refusal(build_format_error("it does not match its read").into()))
+                    }
                 }
             }
         });
@@ -232,7 +243,11 @@ impl BaseFetcher {
     }
 
     /// Returns the first page that `request` or its hedge yields.
-    async fn send_hedged_read(&self, request: ShardRequest, timeout: Duration) -> Result<PartitionPage, RequestError> {
+    async fn send_hedged_read(
+        &self,
+        request: ShardRequest,
+        timeout: Duration,
+    ) -> Result<PartitionPage, RequestError> {
         let hedge = ShardRequest { prefers_follower: true, ..request.clone() };
         let mut first = pin!(self.send_read(request, timeout));
         {
@@ -263,7 +278,11 @@ impl BaseFetcher {
         has_budget
     }
 
-    async fn send_read(&self, request: ShardRequest, timeout: Duration) -> Result<PartitionPage, RequestError> {
+    async fn send_read(
+        &self,
+        request: ShardRequest,
+        timeout: Duration,
+    ) -> Result<PartitionPage, RequestError> {
         let (sink, delivery) = create_oneshot_sink(CallerMemory::UNLIMITED);
         self.client.get_cluster().submit_requests(vec![Submission { tag: 0, request }], timeout, sink);
         Ok(PartitionPage::from_response(decode_result(&delivery.await.result)?)?)
@@ -271,9 +290,12 @@ impl BaseFetcher {
 
     /// Ends the silence of the shard of `route` once it answers, or no fetch needs it.
     async fn probe_shard(&self, route: Route) {
-        let probe = build_request(route, &Operation::Read(build_partition_read(&[], &[], Consistency::Eventual)));
-        let is_needed = || self.state.lock().silent_shards[&route.shard] + PROBE_IDLE_TIMEOUT_US > self.read_time_us();
-        while let Err(RequestError::Unknown(error)) = self.send_read(probe.clone(), self.extend_timeout(route, PROBE_TIMEOUT)).await
+        let probe =
+            build_request(route, &Operation::Read(build_partition_read(&[], &[], Consistency::Eventual)));
+        let is_needed =
+            || self.state.lock().silent_shards[&route.shard] + PROBE_IDLE_TIMEOUT_US > self.read_time_us();
+        while let Err(RequestError::Unknown(error)) =
+            self.send_read(probe.clone(), self.extend_timeout(route, PROBE_TIMEOUT)).await
             && error.reason.is_retryable()
             && is_needed()
         {

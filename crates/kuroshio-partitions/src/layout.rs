@@ -11,8 +11,8 @@ use bytes::Bytes;
 use kuroshio_proto::transfer::build_load_key;
 use kuroshio_proto::{
     BaseFetch, BasePage, BaseRange, Bundle, Check, CheckpointId, Consistency, Key, KeyRange, Mutation,
-    Operation, PARTITION_LOAD_ID, RangeRead, ReadRequest, RequestClass, Response, Route, ShardRequest, Unknown,
-    UnknownReason, Value, codec,
+    Operation, PARTITION_LOAD_ID, RangeRead, ReadRequest, RequestClass, Response, Route, ShardRequest,
+    Unknown, UnknownReason, Value, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -86,12 +86,20 @@ fn encode_range(range: &KeyRange) -> KeyRange {
 }
 
 fn decode_value(value: Value) -> Result<Bytes, Unknown> {
-    if let Value::Bytes(bytes) = value { Ok(bytes) } else { Err(build_format_error("expected a value of bytes")) }
+    if let Value::Bytes(bytes) = value {
+        Ok(bytes)
+    } else {
+        Err(build_format_error("expected a value of bytes"))
+    }
 }
 
 /// Addresses `operation` to a partition or an owner, in a class that never waits for the requests of clients.
 pub(crate) fn build_request(route: Route, operation: &Operation) -> ShardRequest {
-    ShardRequest { class: RequestClass::Control, allows_read_server: false, ..ShardRequest::new(route, operation) }
+    ShardRequest {
+        class: RequestClass::Control,
+        allows_read_server: false,
+        ..ShardRequest::new(route, operation)
+    }
 }
 
 /// Returns a read of the control row, and of the base's `keys` and `ranges`.
@@ -122,12 +130,17 @@ impl PartitionPage {
         let mut values = entries.map(|entry| entry.map(|entry| decode_value(entry.value)).transpose());
         let control_value = values.next().ok_or_else(|| build_format_error("it lacks the control key"))??;
         let ranges = response.ranges.into_iter().map(|result| {
-            let records =
-                result.entries.into_iter().map(|entry| Ok((decode_key(entry.key)?, decode_value(entry.value)?)));
+            let records = result
+                .entries
+                .into_iter()
+                .map(|entry| Ok((decode_key(entry.key)?, decode_value(entry.value)?)));
             let remainder = result.remainder.map(|KeyRange { start, end }| {
                 Ok::<_, Unknown>(KeyRange { start: decode_key(start)?, end: decode_key(end)? })
             });
-            Ok(BaseRange { records: records.collect::<Result<_, Unknown>>()?, remainder: remainder.transpose()? })
+            Ok(BaseRange {
+                records: records.collect::<Result<_, Unknown>>()?,
+                remainder: remainder.transpose()?,
+            })
         });
         Ok(Self {
             control_row: control_value.as_deref().map(ControlRow::decode_value).transpose()?,
@@ -150,14 +163,18 @@ pub(crate) fn build_partition_bundle(
         Some(row) => Check::Equals { key: CONTROL_KEY, expected: row.encode_value() },
         None => Check::Versionstamp { key: CONTROL_KEY, expected: None },
     };
-    let uncovered = expected.map(|row| KeyRange { start: next.range.end.clone(), end: row.range.end.clone() });
+    let uncovered =
+        expected.map(|row| KeyRange { start: next.range.end.clone(), end: row.range.end.clone() });
     let purge = uncovered.filter(|range| !range.is_empty());
     let writes = records.into_iter().map(|(key, value)| match value {
         Some(value) => Mutation::Set { key: encode_key(&key), value: Value::Bytes(value), expiry: None },
         None => Mutation::Delete { key: encode_key(&key) },
     });
     Bundle {
-        checks: vec![Check::Versionstamp { key: build_load_key(PARTITION_LOAD_ID), expected: None }, control_check],
+        checks: vec![
+            Check::Versionstamp { key: build_load_key(PARTITION_LOAD_ID), expected: None },
+            control_check,
+        ],
         mutations: [Mutation::Set { key: CONTROL_KEY, value: next.encode_value(), expiry: None }]
             .into_iter()
             .chain(purge.map(|range| Mutation::PurgeRange { range: encode_range(&range) }))

@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use kuroshio_proto::limits::MAX_MUTATION_COUNT;
 use kuroshio_proto::{
-    BufferPage, CheckpointStep, Consistency, Key, KeyRange, Operation, RangeRead, RequestError, Response, Route,
+    BufferPage, CheckpointStep, Consistency, Key, KeyRange, Operation, RangeRead, RequestError, Response,
+    Route,
 };
 
 use crate::driver::{Checkpoint, build_conflict};
@@ -37,7 +38,11 @@ impl Checkpoint<'_> {
     }
 
     /// Returns the first records of `range` in `source`. A page of the base has the size limit of an ordinary read.
-    pub(crate) async fn read_page(&self, source: RecordSource, range: KeyRange) -> Result<BufferPage, RequestError> {
+    pub(crate) async fn read_page(
+        &self,
+        source: RecordSource,
+        range: KeyRange,
+    ) -> Result<BufferPage, RequestError> {
         let max_bytes = self.driver.config.page_bytes;
         match source {
             RecordSource::Empty => Ok(BufferPage { records: Vec::new(), is_complete: true }),
@@ -50,12 +55,13 @@ impl Checkpoint<'_> {
                 }
             }
             RecordSource::Base(route) => {
-                let read = RangeRead { range, limit: MAX_PAGE_RECORD_COUNT, reverse: false, count_only: false };
+                let read =
+                    RangeRead { range, limit: MAX_PAGE_RECORD_COUNT, reverse: false, count_only: false };
                 let PartitionPage { control_row, mut records } =
                     self.read_partition(route, std::slice::from_ref(&read)).await?;
-                if !control_row
-                    .is_some_and(|row| row.is_complete_at(self.status.base_id) && row.covers_range(&read.range))
-                {
+                if !control_row.is_some_and(|row| {
+                    row.is_complete_at(self.status.base_id) && row.covers_range(&read.range)
+                }) {
                     return Err(build_conflict(format!("partition {route:?} has changed during its split")));
                 }
                 let page = records.ranges.pop().ok_or_else(|| build_format_error("it lacks a range"))?;

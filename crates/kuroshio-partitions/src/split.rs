@@ -57,16 +57,21 @@ impl Checkpoint<'_> {
     pub(crate) async fn prepare_map(&self) -> Result<Option<Vec<PartitionEntry>>, RequestError> {
         let segments = list_segments(&self.status.map);
         let replacements = self
-            .run_concurrently(segments.iter().map(|(range, entry)| self.replace_segment(range, *entry)))
+            .run_concurrently(
+                segments.iter().map(|(range, entry)| self.replace_segment(range, *entry)).collect(),
+            )
             .await?;
         let created = Vec::from_iter(replacements.iter().flat_map(|replacement| &replacement.created));
         if !created.is_empty() {
-            self.repeat_until_stable(|| created.iter().map(|(entry, source)| self.fill_partition(entry, *source)))
-                .await?;
+            self.repeat_until_stable(|| {
+                created.iter().map(|(entry, source)| self.fill_partition(entry, *source)).collect()
+            })
+            .await?;
         }
-        let partitions = Vec::from_iter(replacements.into_iter().flat_map(|Replacement { kept, created }| {
-            kept.into_iter().chain(created.into_iter().map(|(entry, _)| entry))
-        }));
+        let partitions =
+            Vec::from_iter(replacements.into_iter().flat_map(|Replacement { kept, created }| {
+                kept.into_iter().chain(created.into_iter().map(|(entry, _)| entry))
+            }));
         Ok((partitions != self.status.map.partitions).then_some(partitions))
     }
 
@@ -78,12 +83,18 @@ impl Checkpoint<'_> {
         let Some(entry) = entry else {
             let cuts = self.find_cuts(range, RecordSource::Empty).await?;
             let parts = if cuts.first_key.is_some() { divide_range(range, cuts.keys) } else { Vec::new() };
-            return Ok(Replacement { kept: None, created: self.create_partitions(parts, RecordSource::Empty).await? });
+            return Ok(Replacement {
+                kept: None,
+                created: self.create_partitions(parts, RecordSource::Empty).await?,
+            });
         };
         let Some(cut_keys) = self.plan_partition(entry).await? else { return Ok(Replacement::default()) };
         let mut parts = divide_range(range, cut_keys);
         let kept = PartitionEntry { range: parts.remove(0), ..entry.clone() };
-        match self.create_partitions(parts, RecordSource::Base(self.driver.directory.locate_partition(entry))).await {
+        match self
+            .create_partitions(parts, RecordSource::Base(self.driver.directory.locate_partition(entry)))
+            .await
+        {
             Ok(created) => Ok(Replacement { kept: Some(kept), created }),
             Err(error) => {
                 // A checkpoint must not need the catalog, or the disk space for a copy.
@@ -102,10 +113,14 @@ impl Checkpoint<'_> {
             // Its flush has begun, so it no longer has the base to copy.
             return Ok(Some(Vec::new()));
         }
-        let last_key = page.records.ranges.into_iter().flat_map(|range| range.records).next().map(|(key, _)| key);
-        let free_bytes =
-            self.driver.config.max_partition_bytes.saturating_sub(self.describe_partition(route).await?.size_bytes);
-        if last_key.is_some() && self.status.frozen_bytes <= free_bytes {
+        let last_key =
+            page.records.ranges.into_iter().flat_map(|range| range.records).next().map(|(key, _)| key);
+        let free_bytes = self
+            .driver
+            .config
+            .max_partition_bytes
+            .saturating_sub(self.describe_partition(route).await?.size_bytes);
+        if last_key.is_some() && self.status.frozen_bytes < free_bytes {
             return Ok(Some(Vec::new()));
         }
         let added = self.find_cuts(&entry.range, RecordSource::Empty).await?;

@@ -4,8 +4,8 @@
 //! the cursor.
 
 use kuroshio_proto::{
-    BufferPage, CheckpointId, DatabaseStatus, Key, KeyRange, Operation, Outcome, PartitionEntry, RequestError,
-    RequestId, Response, Route,
+    BufferPage, CheckpointId, DatabaseStatus, Key, KeyRange, Operation, Outcome, PartitionEntry,
+    RequestError, RequestId, Response, Route,
 };
 
 use crate::driver::{Checkpoint, build_conflict};
@@ -110,7 +110,9 @@ impl Checkpoint<'_> {
                 Response::Outcome(Outcome::Committed(commit)) => time_ms = commit.time_ms,
                 Response::Outcome(Outcome::NotCommitted(rejection)) => {
                     let reason = rejection.reason;
-                    return Err(build_conflict(format!("partition {route:?} has rejected a bundle: {reason:?}")));
+                    return Err(build_conflict(format!(
+                        "partition {route:?} has rejected a bundle: {reason:?}"
+                    )));
                 }
                 _ => return Err(build_format_error("expected an outcome").into()),
             }

@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use kuroshio_admission::ENTRY_SPACE_FACTOR;
 use kuroshio_pipeline::{Pipeline, PipelineJobResult};
-use kuroshio_proto::ReplyAddress;
+use kuroshio_proto::{BaseResult, ReplyAddress};
 use kuroshio_storage::{LogReader, StorageError};
 
 use self::quorum_clock::QuorumClock;
@@ -232,6 +232,13 @@ impl Leader {
         pipeline.handle_job_result(context.clock.now, result)
     }
 
+    pub fn handle_base_results(&mut self, context: &Context, term: u64, results: Vec<(u64, BaseResult)>) {
+        let Some(pipeline) = self.pipeline.as_mut().filter(|_| self.term == term) else { return };
+        for (id, result) in results {
+            pipeline.handle_base_result(context.clock.now, id, result);
+        }
+    }
+
     pub fn start_pipeline(&mut self, context: &mut Context, random: &mut impl rand::Rng) {
         let quorum_time = self.update_quorum_time(context);
         if self.pipeline.is_none() && context.store.applied.index >= self.first_index {
@@ -315,7 +322,8 @@ impl Leader {
         context.outbox.replies.append(&mut pipeline.take_replies());
         let (outputs, fetches) = (&mut context.outbox.outputs, pipeline.take_base_fetches());
         outputs.extend(pipeline.take_move_assignments().into_iter().map(ReplicaOutput::DriveMove));
-        outputs.extend(pipeline.take_checkpoint_assignments().into_iter().map(ReplicaOutput::DriveCheckpoint));
+        outputs
+            .extend(pipeline.take_checkpoint_assignments().into_iter().map(ReplicaOutput::DriveCheckpoint));
         outputs.extend((!fetches.is_empty()).then_some(ReplicaOutput::FetchBase(term, fetches)));
         self.quorum_clock.requested_round = pipeline.get_requested_round();
         self.schedule_clock_round(context);

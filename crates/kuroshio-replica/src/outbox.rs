@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub use kuroshio_proto::MessagePriority;
-use kuroshio_proto::{BaseFetch, CheckpointAssignment, 
-    Flow, LivenessProbe, MoveAssignment, NodeId, Now, ReplyAddress, ShardReply, TransitGuard, Unknown,
-    UnknownReason, codec,
+use kuroshio_proto::{
+    BaseFetch, CheckpointAssignment, Flow, LivenessProbe, MoveAssignment, NodeId, Now, ReplyAddress,
+    ShardReply, TransitGuard, Unknown, UnknownReason, codec,
 };
 use kuroshio_storage::{LogRecord, Prefetch, StorageError};
 

@@ -260,11 +260,8 @@ impl Replica {
     /// Processes results of a [`ReplicaOutput::FetchBase`] of `term`, each with the id of its fetch.
     pub fn handle_base_results(&mut self, now: Now, term: u64, results: Vec<(u64, BaseResult)>) {
         self.context.update_time(now);
-        let leader = self.role.as_leader_mut().filter(|leader| leader.term == term);
-        if let Some(pipeline) = leader.and_then(|leader| leader.pipeline.as_mut()) {
-            for (id, result) in results {
-                pipeline.handle_base_result(self.context.clock.now, id, result);
-            }
+        if let Some(leader) = self.role.as_leader_mut() {
+            leader.handle_base_results(&self.context, term, results);
         }
     }
 

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::executor::LocalPool;
 use futures::future::{BoxFuture, RemoteHandle, ready};
 use futures::task::LocalSpawnExt;
-use futures::FutureExt;
 use kuroshio_catalog::PartitionName;
 use kuroshio_partitions::{BaseFetcher, CheckpointConfig, CheckpointDriver, PartitionDirectory};
 use kuroshio_proto::{
@@ -70,7 +70,8 @@ impl State {
         self.change_owner(|owner| {
             assert_eq!(owner.status.frozen_id.replace(frozen_id), None);
             owner.frozen = std::mem::take(&mut owner.active);
-            let sizes = owner.frozen.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len));
+            let sizes =
+                owner.frozen.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len));
             owner.status.frozen_bytes = sizes.sum::<usize>() as u64;
         });
     }
@@ -92,7 +93,8 @@ impl State {
             self.owner_states.extend((owner.status != self.get_owner().status).then_some(owner));
             return result;
         }
-        let lag = if request.allows_follower && self.draw_fault() { self.random.random_range(1..10) } else { 0 };
+        let lag =
+            if request.allows_follower && self.draw_fault() { self.random.random_range(1..10) } else { 0 };
         let Partition { states, is_deleted, .. } = &mut self.partitions[get_partition_index(request.route)];
         if *is_deleted && lag == 0 {
             return Err(Unknown::new(UnknownReason::DatabaseNotFound, "the partition is deleted").into());
@@ -112,7 +114,10 @@ impl State {
 }
 
 fn encode_timeout(tag: u64) -> Delivery {
-    Delivery::new(tag, codec::encode::<OperationResult>(&Err(Unknown::new(UnknownReason::Timeout, "no reply").into())))
+    Delivery::new(
+        tag,
+        codec::encode::<OperationResult>(&Err(Unknown::new(UnknownReason::Timeout, "no reply").into())),
+    )
 }
 
 struct Client(Mutex<State>);
@@ -122,7 +127,10 @@ impl ClusterClient for Client {
         let mut state = self.0.lock();
         for submission in submissions {
             if (state.is_unanswered)(&submission.request) {
-                state.schedule_event(timeout.as_micros() as u64, Event::Reply(encode_timeout(submission.tag), sink.clone()));
+                state.schedule_event(
+                    timeout.as_micros() as u64,
+                    Event::Reply(encode_timeout(submission.tag), sink.clone()),
+                );
                 continue;
             }
             if state.draw_fault() {
@@ -163,10 +171,20 @@ impl PartitionDirectory for Client {
     }
 
     fn list_partitions(&self, _: DatabaseId) -> Vec<PartitionName> {
-        self.0.lock().partitions.iter().filter(|partition| !partition.is_deleted).map(|partition| partition.name).collect()
+        self.0
+            .lock()
+            .partitions
+            .iter()
+            .filter(|partition| !partition.is_deleted)
+            .map(|partition| partition.name)
+            .collect()
     }
 
-    fn create_partitions<'a>(&'a self, _: ShardId, names: &'a [PartitionName]) -> BoxFuture<'a, Result<Vec<Route>, RequestError>> {
+    fn create_partitions<'a>(
+        &'a self,
+        _: ShardId,
+        names: &'a [PartitionName],
+    ) -> BoxFuture<'a, Result<Vec<Route>, RequestError>> {
         let mut state = self.0.lock();
         let create_partition = |&name| {
             if !state.is_catalog_available || state.draw_fault() {
@@ -174,7 +192,11 @@ impl PartitionDirectory for Client {
             }
             let partitions = &mut state.partitions;
             let index = partitions.iter().position(|partition| partition.name == name).unwrap_or_else(|| {
-                partitions.push(Partition { name, states: vec![PartitionState::default()], is_deleted: false });
+                partitions.push(Partition {
+                    name,
+                    states: vec![PartitionState::default()],
+                    is_deleted: false,
+                });
                 partitions.len() - 1
             });
             Ok(get_partition_route(index))
@@ -182,8 +204,15 @@ impl PartitionDirectory for Client {
         ready(names.iter().map(create_partition).collect()).boxed()
     }
 
-    fn delete_partitions<'a>(&'a self, names: &'a [PartitionName]) -> BoxFuture<'a, Result<(), RequestError>> {
-        self.0.lock().partitions.iter_mut().for_each(|partition| partition.is_deleted |= names.contains(&partition.name));
+    fn delete_partitions<'a>(
+        &'a self,
+        names: &'a [PartitionName],
+    ) -> BoxFuture<'a, Result<(), RequestError>> {
+        self.0
+            .lock()
+            .partitions
+            .iter_mut()
+            .for_each(|partition| partition.is_deleted |= names.contains(&partition.name));
         ready(Ok(())).boxed()
     }
 }
@@ -208,7 +237,12 @@ impl Cluster {
             events: BTreeMap::new(),
             event_count: 0,
         })));
-        Self { fetcher: Arc::new(BaseFetcher::new(client.clone(), client.clone())), client, pool: LocalPool::new(), config }
+        Self {
+            fetcher: Arc::new(BaseFetcher::new(client.clone(), client.clone())),
+            client,
+            pool: LocalPool::new(),
+            config,
+        }
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -217,9 +251,11 @@ impl Cluster {
 
     /// Starts a driver of the frozen buffer, as on another node. Dropping the handle kills it.
     pub fn start_driver(&self) -> (Arc<CheckpointDriver>, RemoteHandle<()>) {
-        let driver = Arc::new(CheckpointDriver::new(self.client.clone(), self.client.clone(), self.config.clone()));
+        let driver =
+            Arc::new(CheckpointDriver::new(self.client.clone(), self.client.clone(), self.config.clone()));
         let status = self.lock_state().get_owner().status.clone();
-        let assignment = CheckpointAssignment { route: OWNER, term: status.term, frozen_id: status.frozen_id.unwrap() };
+        let assignment =
+            CheckpointAssignment { route: OWNER, term: status.term, frozen_id: status.frozen_id.unwrap() };
         let task_driver = driver.clone();
         let task = async move { task_driver.drive_checkpoint(assignment).await };
         (driver, self.pool.spawner().spawn_local_with_handle(task).unwrap())
@@ -227,8 +263,12 @@ impl Cluster {
 
     pub fn start_fetches(&self, fetches: Vec<BaseFetch>, handle_result: impl Fn(u64, BaseResult) + 'static) {
         let fetcher = self.fetcher.clone();
-        let deliver_results = move |results: Vec<_>| results.into_iter().for_each(|(id, result)| handle_result(id, result));
-        self.pool.spawner().spawn_local(async move { fetcher.perform_fetches(fetches, deliver_results).await }).unwrap();
+        let deliver_results =
+            move |results: Vec<_>| results.into_iter().for_each(|(id, result)| handle_result(id, result));
+        self.pool
+            .spawner()
+            .spawn_local(async move { fetcher.perform_fetches(fetches, deliver_results).await })
+            .unwrap();
     }
 
     /// Processes events until `is_done` or `timeout`, and returns `is_done`.
@@ -252,7 +292,8 @@ impl Cluster {
                 Event::Arrival(Submission { tag, request }, sink) => {
                     let delivery = Delivery::new(tag, codec::encode(&state.serve_request(&request)));
                     let delivery = if state.draw_fault() { encode_timeout(tag) } else { delivery };
-                    sink.into_iter().for_each(|sink| state.schedule_event(500, Event::Reply(delivery.clone(), sink)));
+                    sink.into_iter()
+                        .for_each(|sink| state.schedule_event(500, Event::Reply(delivery.clone(), sink)));
                 }
             }
         }

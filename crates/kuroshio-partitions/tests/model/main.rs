@@ -25,7 +25,15 @@ const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(60);
 
 fn create_cluster(seed: u64) -> Cluster {
     let (max_partition_bytes, safety_delay) = (MAX_PARTITION_BYTES, SAFETY_DELAY);
-    Cluster::new(seed, CheckpointConfig { max_partition_bytes, page_bytes: 150, concurrent_partition_count: 3, safety_delay })
+    Cluster::new(
+        seed,
+        CheckpointConfig {
+            max_partition_bytes,
+            page_bytes: 150,
+            concurrent_partition_count: 3,
+            safety_delay,
+        },
+    )
 }
 
 fn build_key(number: u8) -> Key {
@@ -65,19 +73,31 @@ fn build_fetch(owner: &OwnerState, number: u8, has_range: bool) -> Option<BaseFe
         base_id: status.base_id,
         frozen_id: status.frozen_id,
         keys: vec![key],
-        ranges: Vec::from_iter(has_range.then_some(RangeRead { range, limit: 5, reverse: false, count_only: false })),
+        ranges: Vec::from_iter(has_range.then_some(RangeRead {
+            range,
+            limit: 5,
+            reverse: false,
+            count_only: false,
+        })),
         timeout_ms: 250,
     })
 }
 
 /// Requires that the buffers of `owner` over the `records` of the base in `range` are the expected state.
-fn check_merged_records(owner: &OwnerState, range: &KeyRange, records: impl IntoIterator<Item = (Key, Bytes)>) {
+fn check_merged_records(
+    owner: &OwnerState,
+    range: &KeyRange,
+    records: impl IntoIterator<Item = (Key, Bytes)>,
+) {
     let mut merged = BTreeMap::from_iter(records.into_iter().map(|(key, value)| (key, Some(value))));
     merged.extend(owner.frozen.clone().into_iter().chain(owner.active.clone()));
     let actual = merged.into_iter().filter_map(|(key, value)| Some((key, value?)));
     let select_range = |(key, _): &(Key, Bytes)| range.contains_key(key);
     let expected = owner.expected.clone().into_iter().filter(select_range);
-    assert!(actual.filter(select_range).eq(expected), "exact base: a read of {range:?} differs from its snapshot");
+    assert!(
+        actual.filter(select_range).eq(expected),
+        "exact base: a read of {range:?} differs from its snapshot"
+    );
 }
 
 fn get_point_range(key: &Key) -> KeyRange {
@@ -116,7 +136,11 @@ fn start_reads(cluster: &Cluster, snapshot_index: usize, numbers: &[u8], results
 }
 
 /// Reads the keys `numbers` in the current state, and returns the failures within `duration`. All reads must end by then.
-fn read_keys(cluster: &mut Cluster, numbers: impl IntoIterator<Item = u8>, duration_ms: u64) -> Vec<(u64, BaseError)> {
+fn read_keys(
+    cluster: &mut Cluster,
+    numbers: impl IntoIterator<Item = u8>,
+    duration_ms: u64,
+) -> Vec<(u64, BaseError)> {
     let (numbers, results) = (Vec::from_iter(numbers), FetchResults::default());
     let snapshot_index = cluster.lock_state().owner_states.len() - 1;
     let owner = cluster.lock_state().get_owner().clone();
@@ -172,7 +196,10 @@ fn run_schedule(seed: u64) -> [usize; 3] {
         let state = cluster.lock_state();
         for (id, error, snapshot_index) in results.borrow().iter().rev().take(3) {
             let is_current = *snapshot_index + 1 == state.owner_states.len();
-            assert!(has_losses || !is_current || *error != Some(BaseError::Mismatch), "a current read of {id} is refused");
+            assert!(
+                has_losses || !is_current || *error != Some(BaseError::Mismatch),
+                "a current read of {id} is refused"
+            );
         }
     }
     if !has_losses {
@@ -188,7 +215,8 @@ fn run_schedule(seed: u64) -> [usize; 3] {
         assert_eq!(states.map(|state| state.0.len() - 1).sum::<usize>(), state.get_owner().expected.len());
     }
     let refused_count = results.borrow().iter().filter(|(_, error, _)| error.is_some()).count();
-    let deleted_count = cluster.lock_state().partitions.iter().filter(|partition| partition.is_deleted).count();
+    let deleted_count =
+        cluster.lock_state().partitions.iter().filter(|partition| partition.is_deleted).count();
     [results.borrow().len() - refused_count, refused_count, deleted_count]
 }
 
@@ -197,7 +225,8 @@ fn accepted_reads_equal_their_snapshots_in_random_schedules() {
     let seed_count = std::env::var("KUROSHIO_PARTITION_SEEDS").map_or(200, |count| count.parse().unwrap());
     let mut totals = [0; 3];
     for seed in 0..seed_count {
-        let counts = std::panic::catch_unwind(|| run_schedule(seed)).unwrap_or_else(|_| panic!("seed {seed} fails"));
+        let counts =
+            std::panic::catch_unwind(|| run_schedule(seed)).unwrap_or_else(|_| panic!("seed {seed} fails"));
         totals.iter_mut().zip(counts).for_each(|(total, count)| *total += count);
     }
     println!("accepted reads, refused reads and deleted partitions: {totals:?}");
@@ -254,7 +283,8 @@ fn flush_repeats_the_commits_that_a_partition_loses_before_the_drop() {
         set_records(&mut cluster.lock_state(), [0, 2, 4, 6, 8]);
         cluster.lock_state().freeze_buffer();
         let _driver = cluster.start_driver();
-        assert!(cluster.run_until(CHECKPOINT_TIMEOUT, |state| state.partitions[0].states.len() == state_count + bundle_count));
+        assert!(cluster.run_until(CHECKPOINT_TIMEOUT, |state| state.partitions[0].states.len()
+            == state_count + bundle_count));
         cluster.lock_state().partitions[0].states.pop();
         assert!(cluster.run_until(CHECKPOINT_TIMEOUT, is_dropped));
         assert_eq!(read_keys(&mut cluster, 0..10, 10), []);

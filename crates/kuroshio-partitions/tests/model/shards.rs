@@ -6,8 +6,9 @@ use bytes::Bytes;
 use kuroshio_catalog::PartitionName;
 use kuroshio_proto::{
     BufferPage, Bundle, Check, CheckpointStatus, CheckpointStep, Commit, DatabaseId, DatabaseStatus, Entry,
-    FeedPosition, Key, Mutation, OperationResult, Outcome, RangeResult, RangeToken, ReadRequest, ReadResponse,
-    Rejection, RejectionReason, Response, Route, ShardId, Unknown, UnknownReason, Value, Versionstamp,
+    FeedPosition, Key, Mutation, OperationResult, Outcome, RangeResult, RangeToken, ReadRequest,
+    ReadResponse, Rejection, RejectionReason, Response, Route, ShardId, Unknown, UnknownReason, Value,
+    Versionstamp,
 };
 
 pub const OWNER: Route = Route { shard: ShardId(1), database: DatabaseId(1 << 20) };
@@ -43,7 +44,9 @@ impl OwnerState {
                 page.is_complete = records.next().is_none();
                 return Ok(Response::Buffer(page));
             }
-            CheckpointStep::InstallMap { frozen_id, map_version, map } if (Some(frozen_id), map_version) == current => {
+            CheckpointStep::InstallMap { frozen_id, map_version, map }
+                if (Some(frozen_id), map_version) == current =>
+            {
                 map.validate_map().unwrap();
                 self.status.map = map;
             }
@@ -72,8 +75,9 @@ impl PartitionState {
             expires_at_ms: None,
         };
         let ranges = request.ranges.into_iter().map(|read| {
-            let mut entries =
-                Vec::from_iter(self.0.range(read.range.start.clone()..read.range.end.clone()).map(build_entry));
+            let mut entries = Vec::from_iter(
+                self.0.range(read.range.start.clone()..read.range.end.clone()).map(build_entry),
+            );
             if read.reverse {
                 entries.reverse();
             }
@@ -110,7 +114,13 @@ impl PartitionState {
         });
         if !is_accepted {
             let reason = RejectionReason::CheckFailed;
-            let rejection = Rejection { sequence: 1, time_ms: 1, reason, mutation_index: None, failed_checks: Vec::new() };
+            let rejection = Rejection {
+                sequence: 1,
+                time_ms: 1,
+                reason,
+                mutation_index: None,
+                failed_checks: Vec::new(),
+            };
             return Response::Outcome(Outcome::NotCommitted(rejection));
         }
         for mutation in bundle.mutations {
@@ -121,7 +131,11 @@ impl PartitionState {
                 _ => panic!("{mutation:?} is not modelled"),
             }
         }
-        Response::Outcome(Outcome::Committed(Commit { versionstamp: VERSIONSTAMP, time_ms: 1, results: Vec::new() }))
+        Response::Outcome(Outcome::Committed(Commit {
+            versionstamp: VERSIONSTAMP,
+            time_ms: 1,
+            results: Vec::new(),
+        }))
     }
 
     pub fn describe_partition(&self) -> Response {

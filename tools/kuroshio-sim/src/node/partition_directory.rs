@@ -8,9 +8,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use kuroshio_catalog::{PartitionName, Topology, build_partition_settings};
 use kuroshio_partitions::PartitionDirectory;
-use kuroshio_proto::{
-    DatabaseId, NodeId, Operation, RequestError, Route, ShardId, Unknown, UnknownReason,
-};
+use kuroshio_proto::{DatabaseId, NodeId, Operation, RequestError, Route, ShardId, Unknown, UnknownReason};
 use kuroshio_routing::ClusterClient;
 use parking_lot::Mutex;
 
@@ -34,7 +32,8 @@ impl SimulatedDirectory {
     async fn create_partition(&self, name: PartitionName) -> Result<Route, RequestError> {
         let (route, is_deleted) = {
             let mut records = self.records.lock();
-            let (shard, id) = (self.shards[records.len() % self.shards.len()], FIRST_PARTITION_ID + records.len() as u64);
+            let (shard, id) =
+                (self.shards[records.len() % self.shards.len()], FIRST_PARTITION_ID + records.len() as u64);
             *records.entry(name).or_insert((Route { shard, database: DatabaseId(id) }, false))
         };
         if is_deleted {
@@ -56,7 +55,11 @@ impl PartitionDirectory for SimulatedDirectory {
 
     fn list_partitions(&self, parent: DatabaseId) -> Vec<PartitionName> {
         let records = self.records.lock();
-        records.iter().filter(|(name, (_, is_deleted))| name.parent == parent && !is_deleted).map(|(name, _)| *name).collect()
+        records
+            .iter()
+            .filter(|(name, (_, is_deleted))| name.parent == parent && !is_deleted)
+            .map(|(name, _)| *name)
+            .collect()
     }
 
     fn create_partitions<'a>(
@@ -67,11 +70,16 @@ impl PartitionDirectory for SimulatedDirectory {
         futures::future::try_join_all(names.iter().map(|&name| self.create_partition(name))).boxed()
     }
 
-    fn delete_partitions<'a>(&'a self, names: &'a [PartitionName]) -> BoxFuture<'a, Result<(), RequestError>> {
+    fn delete_partitions<'a>(
+        &'a self,
+        names: &'a [PartitionName],
+    ) -> BoxFuture<'a, Result<(), RequestError>> {
         let delete_partitions = async move {
             for name in names {
                 let route = self.records.lock()[name].0;
-                self.cluster.call_operation(route, &Operation::Delete { revision: 2 }, CHANGE_TIMEOUT).await?;
+                self.cluster
+                    .call_operation(route, &Operation::Delete { revision: 2 }, CHANGE_TIMEOUT)
+                    .await?;
                 self.records.lock().insert(*name, (route, true));
             }
             Ok(())

@@ -609,9 +609,13 @@ impl Process {
                     environment.executor.spawn_task(Some(self.id.node), task.boxed_local());
                 }
                 NodeOutput::FetchBase(shard_handle, term, fetches) => {
-                    let (id, handle, fetcher) = (self.id, environment.handle.clone(), self.base_fetcher.clone());
+                    let (id, handle, fetcher) =
+                        (self.id, environment.handle.clone(), self.base_fetcher.clone());
                     let deliver_results = move |results| {
-                        handle.send_input(id, ProcessInput::Shard(shard_handle.shard, ShardInput::BaseFetched(term, results)))
+                        handle.send_input(
+                            id,
+                            ProcessInput::Shard(shard_handle.shard, ShardInput::BaseFetched(term, results)),
+                        )
                     };
                     let task = async move { fetcher.perform_fetches(fetches, deliver_results).await };
                     environment.executor.spawn_task(Some(id.node), task.boxed_local());
