@@ -7,7 +7,7 @@ use crate::plan::TransactionId;
 
 const MAX_RUN_ID_BYTES: usize = 32;
 /// The arguments that a merge would ignore.
-const RUN_ARGUMENT_NAMES: [&str; 15] = [
+const RUN_ARGUMENT_NAMES: [&str; 17] = [
     "cluster",
     "workload",
     "rate",
@@ -19,6 +19,8 @@ const RUN_ARGUMENT_NAMES: [&str; 15] = [
     "max_clock_skew_ms",
     "max_in_flight_mib",
     "preload_window_mib",
+    "dataset",
+    "full_scan_mib",
     "worker",
     "run_id",
     "client_regions",
@@ -64,6 +66,12 @@ pub struct BenchArguments {
     /// The size of this worker's preload bundles in flight
     #[arg(long, value_name = "MIB", default_value_t = 32, value_parser = clap::value_parser!(u32).range(1..4096))]
     pub(crate) preload_window_mib: u32,
+    /// Names the databases, so that later runs reuse their preload, and an interrupted one resumes
+    #[arg(long, value_name = "NAME", value_parser = parse_run_id)]
+    pub(crate) dataset: Option<String>,
+    /// The largest preload that the final scan reads whole. Of a larger one, it reads the written keys and a random sample
+    #[arg(long, value_name = "MIB", default_value_t = 2048)]
+    pub(crate) full_scan_mib: u32,
     /// Generates the share of worker INDEX (from 1) of COUNT
     #[arg(long, value_name = "INDEX/COUNT", requires = "run_id", help_heading = "Split runs")]
     pub(crate) worker: Option<WorkerPosition>,
@@ -79,7 +87,7 @@ pub struct BenchArguments {
         help_heading = "Split runs"
     )]
     pub(crate) client_regions: Vec<String>,
-    /// The time to wait for the other workers at each stage
+    /// The time to wait at each stage for workers that show no progress
     #[arg(long, value_name = "S", default_value_t = 600, help_heading = "Split runs")]
     pub(crate) barrier_timeout_s: u32,
     /// Merges the reports of all workers instead of running a workload

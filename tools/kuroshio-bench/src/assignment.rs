@@ -1,7 +1,7 @@
 //! The division of a run among workers (processes) and their generators (threads).
 //!
 //! The workers that have clients in a region share its transactions equally. Each database has one owner
-//! among the workers of its home region, which creates, preloads and verifies it.
+//! among the workers of its home region, which creates and verifies it.
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -107,9 +107,17 @@ impl Assignment {
         workers[index % workers.len()]
     }
 
-    /// Returns the worker that creates, preloads and verifies `database`.
+    /// Returns the worker that creates, restores and verifies `database`.
     pub fn get_owner(&self, plan: &Plan, database: DatabaseIndex) -> usize {
-        self.select_worker(plan.get_home_region(database), database as usize / plan.get_region_count())
+        self.get_loader(plan, database, 0)
+    }
+
+    /// Returns the worker that preloads range number `range_index` of `database`.
+    pub fn get_loader(&self, plan: &Plan, database: DatabaseIndex, range_index: usize) -> usize {
+        self.select_worker(
+            plan.get_home_region(database),
+            database as usize / plan.get_region_count() + range_index,
+        )
     }
 
     /// Returns the databases that this worker owns.

@@ -1,7 +1,7 @@
 //! Barriers and the exchange of histories between workers, through databases of the cluster itself.
 //!
 //! At a barrier, each worker sets `[stage, worker]` in one shared database and polls until all keys of the
-//! stage exist. Each worker also has an inbox database, to which the others write the records of the
+//! stage exist. Any commit to that database restarts its timeout. Each worker also has an inbox database, to which the others write the records of the
 //! databases that it owns.
 
 use std::sync::Arc;
@@ -25,6 +25,7 @@ use crate::feed_copies::{compute_block_digests, remove_copied_blocks};
 use crate::history::{History, Record};
 use crate::plan::{DatabaseIndex, Plan};
 
+const HEARTBEATS_PER_TIMEOUT: u32 = 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The most bytes that one encoded record takes, if it is the only one of its database in a value.
 const MAX_RECORD_BYTES: usize = 40;
@@ -79,17 +80,21 @@ impl Coordinator {
         let WorkerPosition { index, count } = self.position;
         let database = self.get_barrier_name();
         self.insert_values(&database, vec![(key![stage, index as u32], codec::encode(value))]).await?;
-        let deadline = Instant::now() + self.timeout;
+        let (mut deadline, mut last_sequence) = (Instant::now() + self.timeout, None);
         loop {
             let mut entries = Vec::new();
-            self.scan_prefix(&database, &key![stage], |page| {
-                entries.extend(page);
-                Ok(())
-            })
-            .await?;
+            let sequence = self
+                .scan_prefix(&database, &key![stage], |page| {
+                    entries.extend(page);
+                    Ok(())
+                })
+                .await?;
             let is_missing = |worker: &u32| entries.iter().all(|entry| entry.key != key![stage, *worker]);
             if entries.len() >= count {
                 return entries.iter().map(decode_entry).collect();
+            }
+            if last_sequence.replace(sequence).is_some_and(|last_sequence| last_sequence < sequence) {
+                deadline = Instant::now() + self.timeout;
             }
             if Instant::now() >= deadline {
                 let workers: Vec<_> = (0..count as u32).filter(is_missing).map(|worker| worker + 1).collect();
@@ -99,6 +104,28 @@ impl Coordinator {
                 );
             }
             tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Awaits `work`, and meanwhile extends the timeout of the workers that wait at a barrier.
+    pub async fn send_heartbeats_during<T>(&self, work: impl Future<Output = T>) -> T {
+        let send_heartbeats = async {
+            loop {
+                tokio::time::sleep((self.timeout / HEARTBEATS_PER_TIMEOUT).max(POLL_INTERVAL)).await;
+                let bundle = Bundle {
+                    checks: Vec::new(),
+                    mutations: vec![Mutation::Delete { key: key!["heartbeat"] }],
+                };
+                // The next heartbeat replaces a failed one.
+                let _ = self
+                    .connection
+                    .commit_bundle(&self.get_barrier_name(), generate_request_id(), bundle, None)
+                    .await;
+            }
+        };
+        tokio::select! {
+            result = work => result,
+            result = send_heartbeats => result,
         }
     }
 
@@ -135,7 +162,7 @@ impl Coordinator {
             Ok(())
         };
         stream::iter(0..self.position.count as u32)
-            .map(async |sender| self.scan_prefix(&inbox, &key![sender], add_records).await)
+            .map(async |sender| self.scan_prefix(&inbox, &key![sender], add_records).await.map(drop))
             .buffer_unordered(CONCURRENT_DOWNLOAD_COUNT)
             .try_collect()
             .await
@@ -177,24 +204,26 @@ impl Coordinator {
         Ok(())
     }
 
+    /// Returns the sequence number of the last page.
     async fn scan_prefix(
         &self,
         database: &str,
         prefix: &Key,
         mut handle_page: impl FnMut(Vec<Entry>) -> Result<()>,
-    ) -> Result<()> {
-        let mut remainder = Some(KeyRange::from_prefix(prefix));
-        while let Some(range) = remainder {
+    ) -> Result<u64> {
+        let mut range = KeyRange::from_prefix(prefix);
+        loop {
             let ranges =
                 vec![RangeRead { range, limit: MAX_READ_ENTRY_COUNT, reverse: false, count_only: false }];
             let response =
                 self.connection.read_keys(database, ReadRequest { ranges, ..Default::default() }).await;
-            let page = response.with_context(|| format!("reading {database}"))?.ranges.pop();
-            let page = page.with_context(|| format!("a read of {database} returned no range"))?;
+            let mut response = response.with_context(|| format!("reading {database}"))?;
+            let page =
+                response.ranges.pop().with_context(|| format!("a read of {database} returned no range"))?;
             handle_page(page.entries)?;
-            remainder = page.remainder;
+            let Some(remainder) = page.remainder else { return Ok(response.sequence) };
+            range = remainder;
         }
-        Ok(())
     }
 }
 

@@ -25,6 +25,8 @@ pub enum RecordKind {
     Read,
     /// `detail` entries of the final state, from the key code `subject` on.
     FinalPage,
+    /// The final state of `detail` written keys, from index `subject` of their sorted list on.
+    FinalKeys,
     /// A bundle without an outcome, even after the run. Its sequence number is 0.
     Unresolved,
 }
@@ -70,20 +72,30 @@ impl Record {
     }
 
     /// Records the outcome of the bundle `id`.
-    pub fn from_outcome(id: TransactionId, outcome: &Outcome, interval: Interval) -> Self {
+    pub fn from_outcome(
+        id: TransactionId,
+        outcome: &Outcome,
+        base_sequence: u32,
+        interval: Interval,
+    ) -> Self {
         let (kind, detail) = match outcome {
             Outcome::Committed(commit) => (RecordKind::Committed, commit.versionstamp.term),
             Outcome::NotCommitted(_) => (RecordKind::Rejected, 0),
         };
         let record = Self::new(kind, id.0, outcome.get_sequence(), outcome.get_time_ms());
-        Self { detail, digest: digest_outcome(outcome), interval, ..record }
+        Self { detail, digest: digest_outcome(outcome, base_sequence), interval, ..record }
     }
 
     /// Records the read of the transaction `id`.
-    pub fn from_read(id: TransactionId, response: &ReadResponse, interval: Interval) -> Self {
+    pub fn from_read(
+        id: TransactionId,
+        response: &ReadResponse,
+        base_sequence: u32,
+        interval: Interval,
+    ) -> Self {
         let record = Self::new(RecordKind::Read, id.0, response.sequence, response.time_ms);
         Self {
-            digest: digest_read(&response.entries, list_scans(response), &response.ranks),
+            digest: digest_read(&response.entries, list_scans(response), &response.ranks, base_sequence),
             interval,
             ..record
         }
@@ -157,7 +169,7 @@ pub struct TickClock {
 }
 
 impl TickClock {
-    /// Starts a clock with the finest tick that covers the run of `plan` and its set-up.
+    /// Starts a clock with the finest tick that covers the run of `plan`, and the stages next to it.
     pub fn new(plan: &Plan) -> Self {
         const MARGIN_S: f64 = 1800.0;
         let span_us = ((plan.get_end_s() + MARGIN_S) * 1e6) as u64;

@@ -14,7 +14,7 @@ pub const MAX_ENCODED_KEY_BYTES: usize = 32;
 pub static BOARD_PREFIX: LazyLock<Key> = LazyLock::new(|| key!["b"]);
 
 /// The start of the keys of claimed entries, which have no codes.
-static CLAIM_PREFIX: LazyLock<Key> = LazyLock::new(|| key!["$claim", 1, "q"]);
+pub static CLAIM_PREFIX: LazyLock<Key> = LazyLock::new(|| key!["$claim", 1, "q"]);
 
 /// The three key spaces, in key order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -24,7 +24,7 @@ pub enum KeySpace {
     Values,
 }
 
-const KEY_SPACES: [KeySpace; 3] = [KeySpace::Counters, KeySpace::Queue, KeySpace::Values];
+pub const KEY_SPACES: [KeySpace; 3] = [KeySpace::Counters, KeySpace::Queue, KeySpace::Values];
 const SPACE_SHIFT: u32 = 62;
 
 impl KeySpace {
@@ -103,6 +103,17 @@ impl KeyCode {
     pub fn encode_claimed_key(self, deadline_ms: u64) -> Key {
         let suffix = &self.encode_key()[KeySpace::Queue.get_prefix().len()..];
         CLAIM_PREFIX.append_bytes(&key![deadline_ms as f64]).append_bytes(suffix)
+    }
+
+    /// Like [`Self::encode_key`], for the bound of a range. It may be the start of a space, or the end of the last one.
+    pub fn encode_bound(self) -> Key {
+        if self == KeySpace::Values.get_end_code() {
+            KeySpace::Values.get_range().end
+        } else if self == self.get_space().get_start_code() {
+            self.get_space().get_range().start
+        } else {
+            self.encode_key()
+        }
     }
 
     /// Returns the key as the cluster stores it.

@@ -1,6 +1,6 @@
 //! `kuroshio bench`: an open-loop load generator that verifies every answer against a serial model.
 //!
-//! A run creates and preloads its databases (`setup`), sends Poisson arrivals through the Rust SDK (`load`),
+//! A run creates and preloads its databases, or restores those of an earlier run (`setup`), sends Poisson arrivals through the Rust SDK (`load`),
 //! keeps 32 bytes per answer (`history`), replays them (`verify`) and reports (`report`). Several processes can
 //! share a run with no channel but the cluster itself (`assignment`, `coordinator`).
 
@@ -14,6 +14,7 @@ mod history;
 mod keys;
 mod load;
 mod plan;
+mod progress;
 mod report;
 mod run;
 mod sdk;
@@ -45,7 +46,7 @@ const MAX_RUNTIME_THREAD_COUNT: usize = 8;
 ///
 /// The exit code is 1 after a violation, and 3 if the cluster was too unavailable to finish the verification.
 pub fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {
-    let results = match (&arguments.cluster, &arguments.workload) {
+    let report = match (&arguments.cluster, &arguments.workload) {
         (Some(cluster_path), Some(workload_path)) => {
             let workload = load_workload(workload_path, &arguments)
                 .with_context(|| format!("workload file {}", workload_path.display()))?;
@@ -55,14 +56,32 @@ pub fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {
             let cluster = sdk::load_cluster(cluster_path)?;
             // An unwritable path should fail before the run, and no older report should outlive a failed run.
             write_report_file(&arguments, b"")?;
-            build_runtime()?.block_on(run::run_workload(&arguments, workload, cluster))?
+            let handle_measurements =
+                |results: &RunResults| publish_measurements(&arguments, results).map(drop);
+            let results = build_runtime()?.block_on(run::run_workload(
+                &arguments,
+                workload,
+                cluster,
+                handle_measurements,
+            ))?;
+            store_report(&arguments, &results)?
         }
-        _ => RunResults::merge_reports(&arguments.merge)?,
+        _ => publish_measurements(&arguments, &RunResults::merge_reports(&arguments.merge)?)?,
     };
-    let report = Report::new(&results, arguments.worker.is_some());
-    write_report_file(&arguments, format!("{}\n", serde_json::to_string(&report)?).as_bytes())?;
-    write!(std::io::stdout(), "{report}")?;
+    write!(std::io::stdout(), "{}", report.format_findings())?;
     Ok(report.get_exit_code())
+}
+
+fn publish_measurements(arguments: &BenchArguments, results: &RunResults) -> Result<Report> {
+    let report = store_report(arguments, results)?;
+    write!(std::io::stdout(), "{}", report.format_measurements())?;
+    Ok(report)
+}
+
+fn store_report(arguments: &BenchArguments, results: &RunResults) -> Result<Report> {
+    let report = Report::new(results, arguments.worker.is_some());
+    write_report_file(arguments, format!("{}\n", serde_json::to_string(&report)?).as_bytes())?;
+    Ok(report)
 }
 
 fn build_runtime() -> Result<tokio::runtime::Runtime> {

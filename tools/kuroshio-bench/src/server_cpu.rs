@@ -49,12 +49,17 @@ fn parse_cpu_seconds(metrics: &str) -> Option<f64> {
 }
 
 impl MetricsEndpoints {
+    pub fn build_client(&self) -> Result<reqwest::Client> {
+        let authorities =
+            Certificate::from_pem_bundle(self.authority_pem.as_deref().unwrap_or_default().as_bytes())?;
+        let builder = reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT);
+        Ok(authorities.into_iter().fold(builder, ClientBuilder::add_root_certificate).build()?)
+    }
+
     /// Returns the CPU seconds between `start` and `end` of each node that reported any. If a node neither
     /// answered nor refused the connection, the sum would be too low, so the result is empty.
     pub async fn measure_cpu(self, start: Instant, end: Instant) -> Result<BTreeMap<String, f64>> {
-        let authorities = Certificate::from_pem_bundle(self.authority_pem.unwrap_or_default().as_bytes())?;
-        let builder = reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT);
-        let client = authorities.into_iter().fold(builder, ClientBuilder::add_root_certificate).build()?;
+        let client = self.build_client()?;
         let measurements = self.nodes.iter().map(async |(name, url)| {
             let url = format!("{}/metrics", url.trim_end_matches('/'));
             let fetch_text = async || client.get(&url).bearer_auth(&self.token).send().await?.text().await;

@@ -35,6 +35,9 @@ struct Execution<'a> {
     id: TransactionId,
     /// The time from which the next request's latency runs: the scheduled time, then each answer's.
     ready_time: Instant,
+    base_sequence: u32,
+    /// The reason of the latest request without an answer.
+    last_error_name: String,
     /// For each duplicated bundle, its outcome and the copy that has not been answered yet.
     pending_copies: Vec<(TransactionId, Outcome, PendingOutcome<'a>)>,
 }
@@ -48,6 +51,7 @@ impl Generator {
         let rtt_us = (plan.topology.rtt_ms[client_region][home_region] * 1000.0) as u64;
         Sample {
             tenant: plan.get_tenant_index(database),
+            home_region,
             scheduled_offset: arrival.offset,
             remote_rtt_us: (client_region != home_region).then_some(rtt_us),
         }
@@ -69,11 +73,14 @@ impl Generator {
             sample: self.describe_sample(&arrival),
             id: arrival.id,
             ready_time: self.start + arrival.offset,
+            base_sequence: self.context.get_base_sequence(arrival.target.database),
+            last_error_name: String::new(),
             pending_copies: Vec::new(),
         };
         let send_delay = execution.ready_time.elapsed();
         self.observations.lock().statistics.record_send_delay(arrival.offset, send_delay);
-        let transaction = self.context.plan.tenants[execution.sample.tenant].derive_transaction(arrival.id);
+        let transaction = self.context.plan.tenants[execution.sample.tenant]
+            .derive_transaction(arrival.target.database, arrival.id);
         execution.run_attempts(&transaction).await;
         execution.compare_duplicates().await;
     }
@@ -95,7 +102,7 @@ impl<'a> Execution<'a> {
             if !program.has_commit() {
                 break;
             }
-            let bundle = transaction.build_bundle(self.target.database, self.id, read.as_ref());
+            let bundle = transaction.build_bundle(self.id, read.as_ref());
             drop(read);
             let commit_read = program.is_read_in_commit.then(|| transaction.build_read());
             let Some(OutcomeReply { outcome, read }) = self.send_bundle(bundle, commit_read).await else {
@@ -122,7 +129,12 @@ impl<'a> Execution<'a> {
         let result = self.connection.read_keys(name, transaction.build_read()).await;
         let response = result.inspect_err(|error| self.record_error(error)).ok()?;
         let now = Instant::now();
-        let record = Record::from_read(self.id, &response, context.clock.get_interval(send_time, now));
+        let record = Record::from_read(
+            self.id,
+            &response,
+            self.base_sequence,
+            context.clock.get_interval(send_time, now),
+        );
         self.record_answer(RequestKind::Read, record, now);
         Some(response)
     }
@@ -144,14 +156,14 @@ impl<'a> Execution<'a> {
                 let interval = context.clock.get_interval(send_time, now);
                 self.record_answer(
                     RequestKind::Commit,
-                    Record::from_outcome(self.id, &reply.outcome, interval),
+                    Record::from_outcome(self.id, &reply.outcome, self.base_sequence, interval),
                     now,
                 );
                 if let Some(Ok(response)) = &reply.read {
                     self.ready_time = ready_time;
                     self.record_answer(
                         RequestKind::Read,
-                        Record::from_read(self.id, response, interval),
+                        Record::from_read(self.id, response, self.base_sequence, interval),
                         now,
                     );
                     let is_ordered = response.sequence >= reply.outcome.get_sequence();
@@ -255,21 +267,26 @@ impl<'a> Execution<'a> {
     fn record_unknown(&self, lacks_read: bool, lacks_commit: bool) {
         let statistics = &mut self.generator.observations.lock().statistics;
         statistics.unknown_delay.record_latency(self.ready_time.elapsed().as_micros() as u64, 1);
-        statistics.record_unknown(&self.sample, lacks_read, lacks_commit);
+        statistics.record_unknown(&self.sample, &self.last_error_name, lacks_read, lacks_commit);
     }
 
     /// Counts the reason of `error`. Every request is valid and has its own id, so some errors are violations.
-    fn record_error(&self, error: &RequestError) {
+    fn record_error(&mut self, error: &RequestError) {
         let mut observations = self.generator.observations.lock();
         match error {
             RequestError::Unknown(unknown) if unknown.reason != UnknownReason::RequestIdConflict => {
-                observations.statistics.record_error(unknown.reason);
+                let name = serde_json::to_value(unknown.reason).expect("a reason is a JSON string");
+                self.last_error_name = name.as_str().unwrap_or_default().to_owned();
+                *observations.statistics.error_counts.entry(self.last_error_name.clone()).or_default() += 1;
             }
-            _ => observations.findings.record_violation(
-                &self.generator.context.plan,
-                self.target.database,
-                || format!("{} is valid, but was refused: {error}", self.id),
-            ),
+            _ => {
+                self.last_error_name = "violation".to_owned();
+                observations.findings.record_violation(
+                    &self.generator.context.plan,
+                    self.target.database,
+                    || format!("{} is valid, but was refused: {error}", self.id),
+                )
+            }
         }
     }
 }

@@ -57,7 +57,7 @@ impl Observations {
     /// Creates empty observations of a run of `plan`.
     pub fn new(plan: &Plan) -> Self {
         Self {
-            statistics: Statistics::new(&plan.workload),
+            statistics: Statistics::new(plan),
             findings: Findings::default(),
             history: History::new(plan),
             unknown_bundles: Vec::new(),
@@ -182,20 +182,24 @@ impl Generator {
         limits: GeneratorLimits,
     ) {
         let plan = &self.context.plan;
-        let tenant_index = plan.get_tenant_index(arrival.target.database);
-        let tenant = &plan.tenants[tenant_index];
+        let sample = self.describe_sample(&arrival);
+        let tenant = &plan.tenants[sample.tenant];
         let program = tenant.derive_program(arrival.id);
         let value_bytes = program.count_values() * tenant.settings.value_bytes[1] as usize;
         let size_bytes = ((TRANSACTION_OVERHEAD_BYTES + value_bytes) as u32).min(limits.max_in_flight_bytes);
         let mut observations = self.observations.lock();
-        observations.statistics.record_arrival(tenant_index, arrival.offset);
+        observations.statistics.record_arrival(&sample);
         match in_flight_bytes.clone().try_acquire_many_owned(size_bytes) {
             Ok(permit) if elapsed < arrival.offset + limits.timeouts.total => {
                 tokio::spawn(self.clone().execute_transaction(arrival, permit));
             }
             _ => {
-                let sample = self.describe_sample(&arrival);
-                observations.statistics.record_unknown(&sample, program.has_read(), program.has_commit());
+                observations.statistics.record_unknown(
+                    &sample,
+                    "shed",
+                    program.has_read(),
+                    program.has_commit(),
+                );
                 observations.statistics.shed_count += 1;
             }
         }

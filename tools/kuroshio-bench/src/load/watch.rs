@@ -97,7 +97,8 @@ async fn follow_feed(
 ) {
     let connection = context.connections.get_connection(target.client_region);
     let name = context.plan.get_database_name(target.database);
-    let mut after = u64::from(context.plan.get_tenant(target.database).count_preload_bundles());
+    let mut after = u64::from(context.get_base_sequence(target.database))
+        + u64::from(context.plan.get_tenant(target.database).count_score_bundles(target.database));
     loop {
         let is_last_poll = is_load_finished.load(Ordering::Relaxed);
         let wait_ms = if is_last_poll { 0 } else { POLL_WAIT_MS };

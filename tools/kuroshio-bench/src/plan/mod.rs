@@ -4,9 +4,12 @@
 //! 64-bit [`TransactionId`]. The history therefore stores only that id, and the verifier, in any process,
 //! derives the bundle again.
 
+mod layout;
 mod popularity;
+mod preload;
 mod transaction;
 mod values;
+mod written_keys;
 
 use std::ops::{Range, RangeInclusive};
 
@@ -16,14 +19,13 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub use layout::KeyLayout;
 pub use transaction::{Transaction, TransactionId, ValueId};
+pub use written_keys::WrittenKeys;
 
-use crate::keys::MAX_ENCODED_KEY_BYTES;
-use crate::workload::{Program, Tenant, Workload};
-use popularity::Popularity;
+use crate::workload::{MutationStep, Program, ReadStep, Tenant, Workload};
+use popularity::{Permutation, Popularity};
 use values::ValueGenerator;
-
-const PRELOAD_BUNDLE_BYTES: u32 = 256 * 1024;
 
 /// The index of a database among all databases of a run.
 pub type DatabaseIndex = u32;
@@ -44,6 +46,7 @@ pub enum RandomStream {
     Subscribers,
     Transactions,
     Values,
+    Sizes,
 }
 
 /// Returns the random number generator number `index` of `stream`.
@@ -61,6 +64,8 @@ pub struct Plan {
     /// The phases in time order. The first is the workload's own rate and weights.
     pub phases: Vec<PhasePlan>,
     database_names: Vec<String>,
+    /// The seed of the arrivals and transactions.
+    run_seed: i64,
 }
 
 /// The databases and transaction types of a tenant.
@@ -69,16 +74,28 @@ pub struct TenantPlan {
     pub settings: Tenant,
     pub databases: Range<DatabaseIndex>,
     pub causes_removals: bool,
+    /// Whether its transactions need no values and no counters.
+    pub uses_only_board: bool,
+    pub values: ValueGenerator,
     /// The scores of preloaded members, if a transaction submits scores.
     preload_scores: Option<RangeInclusive<i64>>,
-    seed: i64,
-    values: ValueGenerator,
+    run_seed: i64,
     programs: Vec<Program>,
     program_weights: WeightedIndex<f64>,
+    /// One element per database.
+    key_counts: Vec<u32>,
+    database_popularity: Popularity,
     /// One element per phase.
-    key_popularity: Vec<Popularity>,
-    /// One element per phase.
-    database_popularity: Vec<Popularity>,
+    shuffles: Vec<Shuffle>,
+}
+
+/// Which databases and keys are popular during a phase.
+#[derive(Debug, Clone, Copy)]
+struct Shuffle {
+    databases: Permutation,
+    keys: Permutation,
+    /// Whether the preloaded keys are the most popular ones, as they are until the first `reshuffle`.
+    is_initial: bool,
 }
 
 /// An interval of constant rate and weights.
@@ -98,9 +115,18 @@ pub struct Target {
 }
 
 impl Plan {
-    /// Validates `workload`, and names its databases after `run_id`.
-    pub fn new(mut workload: Workload, topology: Topology, run_id: &str) -> Result<Self> {
+    /// Validates `workload`, and names its databases after `dataset`, or else after `run_id`.
+    pub fn new(
+        mut workload: Workload,
+        topology: Topology,
+        run_id: &str,
+        dataset: Option<&str>,
+    ) -> Result<Self> {
         workload.validate_fields()?;
+        // With equal transactions, a run would find exactly its own keys cached by the previous one.
+        let run_seed = dataset
+            .map_or(workload.seed, |_| xxh3_64_with_seed(run_id.as_bytes(), workload.seed as u64) as i64);
+        let name = dataset.unwrap_or(run_id);
         workload.phases.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
 
         let tenant_weights = WeightedIndex::new(workload.tenants.iter().map(|tenant| tenant.weight))?;
@@ -118,17 +144,19 @@ impl Plan {
         let mut tenants = Vec::new();
         let mut database_names = Vec::new();
         for (tenant_index, tenant) in workload.tenants.iter().enumerate() {
-            let tenant_plan = TenantPlan::new(&workload, tenant_index, database_names.len() as DatabaseIndex);
+            let tenant_plan =
+                TenantPlan::new(&workload, run_seed, tenant_index, database_names.len() as DatabaseIndex);
             tenants.push(tenant_plan.with_context(|| format!("tenant[{tenant_index}] ({:?})", tenant.name))?);
             let indexes = 0..tenant.database_count;
-            database_names.extend(indexes.map(|index| format!("bench-{run_id}-{tenant_index}-{index}")));
+            database_names.extend(indexes.map(|index| format!("bench-{name}-{tenant_index}-{index}")));
         }
-        Ok(Self { workload, topology, tenants, phases, database_names })
+        Ok(Self { workload, topology, tenants, phases, database_names, run_seed })
     }
 
     /// Returns the random number generator number `index` of `stream`.
     pub fn derive_random(&self, stream: RandomStream, index: u64) -> SmallRng {
-        derive_random(self.workload.seed, stream, index)
+        let seed = if matches!(stream, RandomStream::Arrivals) { self.run_seed } else { self.workload.seed };
+        derive_random(seed, stream, index)
     }
 
     /// Returns the number of regions.
@@ -174,8 +202,9 @@ impl Plan {
     /// Draws a database by popularity during `phase`, and a client region for it.
     pub fn draw_target(&self, phase: usize, random: &mut SmallRng) -> Target {
         let tenant = &self.tenants[random.sample(&self.phases[phase].tenant_weights)];
-        let popularity = &tenant.database_popularity[phase];
-        let database = tenant.databases.start + popularity.get_index(popularity.draw_rank(random));
+        let rank = tenant.database_popularity.draw_rank(random);
+        let database = tenant.databases.start
+            + tenant.shuffles[phase].databases.get_index(rank, tenant.settings.database_count);
         let region_count = self.get_region_count();
         let mut client_region = self.get_home_region(database);
         if region_count > 1 && random.random_bool(tenant.settings.remote_fraction) {
@@ -186,63 +215,61 @@ impl Plan {
 }
 
 impl TenantPlan {
-    fn new(workload: &Workload, tenant_index: usize, first_database: DatabaseIndex) -> Result<Self> {
+    fn new(
+        workload: &Workload,
+        run_seed: i64,
+        tenant_index: usize,
+        first_database: DatabaseIndex,
+    ) -> Result<Self> {
         let settings = &workload.tenants[tenant_index];
         let programs: Vec<_> =
             settings.transactions.iter().map(Program::parse_operations).collect::<Result<_>>()?;
 
         let mut random = derive_random(workload.seed, RandomStream::Shuffles, tenant_index as u64);
-        let mut databases = Popularity::new(settings.database_count, settings.database_zipf);
-        let mut keys = Popularity::new(settings.key_count, settings.key_zipf);
+        let mut draw_permutation = || Permutation::Shuffled(random.random());
         // Adjacent popular keys would share storage blocks, which real keys do not.
-        keys.shuffle_ranks(&mut random);
-        let mut database_popularity = vec![databases.clone()];
-        let mut key_popularity = vec![keys.clone()];
+        let mut shuffle =
+            Shuffle { databases: Permutation::Identity, keys: draw_permutation(), is_initial: true };
+        let mut shuffles = vec![shuffle];
         for phase in &workload.phases {
             if phase.reshuffle {
-                databases.shuffle_ranks(&mut random);
-                keys.shuffle_ranks(&mut random);
+                shuffle =
+                    Shuffle { databases: draw_permutation(), keys: draw_permutation(), is_initial: false };
             }
-            database_popularity.push(databases.clone());
-            key_popularity.push(keys.clone());
+            shuffles.push(shuffle);
         }
 
+        let preload_scores = programs.iter().find_map(Program::find_score_operands);
+        let uses_only_board = preload_scores.is_some()
+            && programs.iter().all(|program| {
+                program.checks.is_empty()
+                    && program
+                        .reads
+                        .iter()
+                        .all(|step| matches!(step, ReadStep::Rank { .. } | ReadStep::Top { .. }))
+                    && program.mutations.iter().all(|step| matches!(step, MutationStep::Score { .. }))
+            });
         Ok(Self {
             settings: settings.clone(),
             databases: first_database..first_database + settings.database_count,
             causes_removals: programs.iter().any(Program::causes_removals),
-            preload_scores: programs.iter().find_map(Program::find_score_operands),
-            seed: workload.seed,
+            uses_only_board,
             values: ValueGenerator::new(workload.seed, settings)?,
+            preload_scores,
+            run_seed,
             programs,
             program_weights: WeightedIndex::new(settings.transactions.iter().map(|item| item.weight))?,
-            key_popularity,
-            database_popularity,
+            key_counts: layout::draw_key_counts(
+                settings,
+                &mut derive_random(workload.seed, RandomStream::Sizes, tenant_index as u64),
+            ),
+            database_popularity: Popularity::new(settings.database_count, settings.database_zipf),
+            shuffles,
         })
     }
 
-    /// Returns the number of bundles that preload one database.
-    pub fn count_preload_bundles(&self) -> u32 {
-        self.count_preloaded_ranks().div_ceil(self.count_ranks_per_preload_bundle())
-    }
-
-    /// Returns an upper bound on the size of a preload bundle.
-    pub fn get_preload_bundle_bytes(&self) -> usize {
-        let rank_count = self.count_preloaded_ranks().min(self.count_ranks_per_preload_bundle());
-        rank_count as usize * self.get_preload_rank_bytes() as usize
-    }
-
-    fn count_preloaded_ranks(&self) -> u32 {
-        (f64::from(self.settings.key_count) * self.settings.preload_fraction).round() as u32
-    }
-
-    fn get_preload_rank_bytes(&self) -> u32 {
-        self.settings.value_bytes[1] + 2 * MAX_ENCODED_KEY_BYTES as u32
-    }
-
-    fn count_ranks_per_preload_bundle(&self) -> u32 {
-        let max_rank_count = kuroshio_proto::limits::MAX_MUTATION_COUNT as u32
-            / (2 + u32::from(self.preload_scores.is_some()));
-        (PRELOAD_BUNDLE_BYTES / self.get_preload_rank_bytes()).clamp(1, max_rank_count)
+    /// Returns whether a transaction type has a mutation that satisfies `predicate`.
+    pub fn has_mutation(&self, predicate: impl Fn(&MutationStep) -> bool) -> bool {
+        self.programs.iter().flat_map(|program| &program.mutations).any(predicate)
     }
 }

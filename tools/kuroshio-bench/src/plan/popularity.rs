@@ -1,42 +1,42 @@
 //! Zipf popularity over databases or keys, and the mapping from popularity rank to index.
 
-use num_integer::Integer;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand_distr::Zipf;
 
-/// A Zipf distribution over the indexes `0..count`. Rank `r` has index `(r * stride + offset) % count`,
-/// which is a permutation because `stride` and `count` are coprime.
+/// A prime above every count, so that it is coprime to each.
+const STRIDE: u64 = 11_400_714_819_323_198_549;
+
+/// A mapping from the popularity ranks `0..count` to the indexes `0..count`, for any `count`.
+#[derive(Debug, Clone, Copy)]
+pub enum Permutation {
+    Identity,
+    /// Rank `r` has index `(r * STRIDE + offset) % count`, with this offset.
+    Shuffled(u32),
+}
+
+impl Permutation {
+    /// Returns the index that has `rank`, where rank 0 is the most popular.
+    pub fn get_index(self, rank: u32, count: u32) -> u32 {
+        let Self::Shuffled(offset) = self else { return rank };
+        let count = u64::from(count);
+        ((u64::from(rank) * (STRIDE % count) + u64::from(offset)) % count) as u32
+    }
+}
+
+/// A Zipf distribution over the ranks `0..count`.
 #[derive(Debug, Clone)]
 pub struct Popularity {
     count: u32,
     /// `None` is the uniform distribution.
     ranks: Option<Zipf<f64>>,
-    stride: u64,
-    offset: u64,
 }
 
 impl Popularity {
-    /// Creates a distribution in which index 0 is the most popular.
     pub fn new(count: u32, exponent: f64) -> Self {
         let ranks = (exponent > 0.0 && count > 1)
             .then(|| Zipf::new(count.into(), exponent).expect("count and exponent are validated"));
-        Self { count, ranks, stride: 1, offset: 0 }
-    }
-
-    /// Draws a new mapping from rank to index.
-    pub fn shuffle_ranks(&mut self, random: &mut SmallRng) {
-        let count = u64::from(self.count);
-        self.offset = random.random_range(0..count);
-        self.stride = random.random_range(1..=count);
-        while self.stride.gcd(&count) != 1 {
-            self.stride += 1;
-        }
-    }
-
-    /// Returns the index that has `rank`, where rank 0 is the most popular.
-    pub fn get_index(&self, rank: u32) -> u32 {
-        ((u64::from(rank) * self.stride + self.offset) % u64::from(self.count)) as u32
+        Self { count, ranks }
     }
 
     /// Draws a rank.
@@ -70,9 +70,8 @@ mod tests {
     fn shuffled_ranks_are_a_permutation() {
         let mut random = SmallRng::seed_from_u64(1);
         for count in [1, 2, 12, 360, 4999] {
-            let mut popularity = Popularity::new(count, 1.0);
-            popularity.shuffle_ranks(&mut random);
-            let mut indexes: Vec<_> = (0..count).map(|rank| popularity.get_index(rank)).collect();
+            let permutation = Permutation::Shuffled(random.random());
+            let mut indexes: Vec<_> = (0..count).map(|rank| permutation.get_index(rank, count)).collect();
             indexes.sort_unstable();
             assert!(indexes.into_iter().eq(0..count));
         }

@@ -12,12 +12,12 @@ use rand::rngs::SmallRng;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{DatabaseIndex, RandomStream, TenantPlan, derive_random};
+use super::{DatabaseIndex, Popularity, RandomStream, TenantPlan, derive_random};
 use crate::keys::{BOARD_PREFIX, KeyCode, KeySpace};
 use crate::workload::{CheckStep, CounterFunction, MutationStep, Program, ReadStep, Slot};
 
 /// One attempt of one transaction: a generator (12 bits), a phase (8 bits), the generator's transaction
-/// number (34 bits) and the attempt (10 bits). The highest phase marks a preload bundle.
+/// number (34 bits) and the attempt (10 bits). The highest phase marks a bundle of preloaded scores.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct TransactionId(pub u64);
 
@@ -86,19 +86,12 @@ pub enum ValueId {
     Patched(u64, u32),
 }
 
-impl ValueId {
-    /// Returns the fresh value that mutation `mutation_index` of a bundle writes.
-    pub fn from_mutation(database: DatabaseIndex, id: TransactionId, mutation_index: usize) -> Self {
-        let position = (u64::from(database) << 32) | mutation_index as u64;
-        Self::Random(xxh3_64_with_seed(&position.to_le_bytes(), id.0))
-    }
-}
-
 /// A transaction type with its random choices, which all attempts share.
 #[derive(Debug)]
 pub struct Transaction<'plan> {
     pub program: &'plan Program,
     tenant: &'plan TenantPlan,
+    database: DatabaseIndex,
     /// One element per placeholder.
     keys: SmallVec<[KeyCode; 4]>,
     /// One element per mutation; 0 unless it updates a counter or a score.
@@ -107,7 +100,7 @@ pub struct Transaction<'plan> {
 
 impl TenantPlan {
     fn draw_program(&self, id: TransactionId) -> (&Program, SmallRng) {
-        let mut random = derive_random(self.seed, RandomStream::Transactions, id.with_attempt(0).0);
+        let mut random = derive_random(self.run_seed, RandomStream::Transactions, id.with_attempt(0).0);
         (&self.programs[random.sample(&self.program_weights)], random)
     }
 
@@ -117,14 +110,20 @@ impl TenantPlan {
     }
 
     /// Returns the transaction that `id` stands for.
-    pub fn derive_transaction(&self, id: TransactionId) -> Transaction<'_> {
+    pub fn derive_transaction(&self, database: DatabaseIndex, id: TransactionId) -> Transaction<'_> {
         let (program, mut random) = self.draw_program(id);
-        let popularity = &self.key_popularity[id.get_phase()];
+        let (layout, shuffle) = (self.get_key_layout(database), self.shuffles[id.get_phase()]);
+        let popularity = Popularity::new(layout.key_count, self.settings.key_zipf);
         let mut used_ranks: [SmallVec<[u32; 4]>; 3] = Default::default();
         let keys = program.slot_spaces.iter().map(|&space| {
             let rank = popularity.draw_distinct_rank(&mut random, &used_ranks[space as usize]);
             used_ranks[space as usize].push(rank);
-            KeyCode::from_index(space, popularity.get_index(rank))
+            let index = if shuffle.is_initial {
+                layout.get_initial_index(shuffle.keys, rank)
+            } else {
+                shuffle.keys.get_index(rank, layout.key_count)
+            };
+            KeyCode::from_index(space, index)
         });
         let keys = keys.collect();
         let operands = program.mutations.iter().map(|step| match step {
@@ -133,7 +132,7 @@ impl TenantPlan {
             }
             _ => 0,
         });
-        Transaction { program, tenant: self, keys, operands: operands.collect() }
+        Transaction { program, tenant: self, database, keys, operands: operands.collect() }
     }
 
     /// Returns the content of `value`.
@@ -143,59 +142,6 @@ impl TenantPlan {
             ValueId::Random(value_seed) => self.values.build_value(value_seed, 0),
             ValueId::Patched(value_seed, patch_count) => self.values.build_value(value_seed, patch_count),
         }
-    }
-
-    /// Returns the members and scores that preload bundle `bundle_index` sets after its keys.
-    pub fn list_preload_scores(&self, bundle_index: u32) -> impl Iterator<Item = (u32, i64)> {
-        let mut random =
-            derive_random(self.seed, RandomStream::Transactions, TransactionId::new_preload(bundle_index).0);
-        let counters =
-            self.list_preload_keys(0, bundle_index).filter(|(key, _)| key.get_space() == KeySpace::Counters);
-        counters.map_while(move |(key, _)| {
-            Some((key.get_index(), random.random_range(self.preload_scores.clone()?)))
-        })
-    }
-
-    /// Returns the keys and values that preload bundle `bundle_index` of `database` sets. A tenant that uses only its
-    /// ranked set has none.
-    pub fn list_preload_writes(
-        &self,
-        database: DatabaseIndex,
-        bundle_index: u32,
-    ) -> impl Iterator<Item = (KeyCode, ValueId)> {
-        let uses_only_board = self.preload_scores.is_some()
-            && self.programs.iter().all(|program| {
-                program.checks.is_empty()
-                    && program
-                        .reads
-                        .iter()
-                        .all(|step| matches!(step, ReadStep::Rank { .. } | ReadStep::Top { .. }))
-                    && program.mutations.iter().all(|step| matches!(step, MutationStep::Score { .. }))
-            });
-        self.list_preload_keys(database, bundle_index).take_while(move |_| !uses_only_board)
-    }
-
-    fn list_preload_keys(
-        &self,
-        database: DatabaseIndex,
-        bundle_index: u32,
-    ) -> impl Iterator<Item = (KeyCode, ValueId)> {
-        let id = TransactionId::new_preload(bundle_index);
-        let rank_count = self.count_ranks_per_preload_bundle();
-        let ranks = (bundle_index * rank_count..self.count_preloaded_ranks()).take(rank_count as usize);
-        ranks.enumerate().flat_map(move |(position, rank)| {
-            let index = self.key_popularity[0].get_index(rank);
-            [
-                (
-                    KeyCode::from_index(KeySpace::Values, index),
-                    ValueId::from_mutation(database, id, position),
-                ),
-                (
-                    KeyCode::from_index(KeySpace::Counters, index),
-                    ValueId::Counter(self.settings.initial_counter),
-                ),
-            ]
-        })
     }
 }
 
@@ -214,6 +160,12 @@ impl Transaction<'_> {
     /// Returns the operand that was drawn for the counter update at `mutation_index`.
     pub fn get_operand(&self, mutation_index: usize) -> i64 {
         self.operands[mutation_index]
+    }
+
+    /// Returns the fresh value that mutation `mutation_index` of attempt `id` writes.
+    pub fn get_fresh_value(&self, id: TransactionId, mutation_index: usize) -> ValueId {
+        let position = (u128::from(id.0) << 64) | (u128::from(self.database) << 32) | mutation_index as u128;
+        ValueId::Random(xxh3_64_with_seed(&position.to_le_bytes(), self.tenant.run_seed as u64))
     }
 
     /// Builds the strong read of the transaction.
@@ -245,12 +197,7 @@ impl Transaction<'_> {
     }
 
     /// Builds the bundle of attempt `id`, whose version checks expect the versions in `read`.
-    pub fn build_bundle(
-        &self,
-        database: DatabaseIndex,
-        id: TransactionId,
-        read: Option<&ReadResponse>,
-    ) -> Bundle {
+    pub fn build_bundle(&self, id: TransactionId, read: Option<&ReadResponse>) -> Bundle {
         let encode_key = |slot| self.get_key(slot).encode_key();
         let encode_range = |start, count| {
             let Range { start, end } = self.get_key_range(start, count);
@@ -271,7 +218,7 @@ impl Transaction<'_> {
             }
         });
         let mutations = self.program.mutations.iter().enumerate().map(|(index, step)| {
-            let derive_value = || self.tenant.derive_value(ValueId::from_mutation(database, id, index));
+            let derive_value = || self.tenant.derive_value(self.get_fresh_value(id, index));
             let get_queue_prefix = || KeySpace::Queue.get_prefix().clone();
             match *step {
                 MutationStep::Set { slot, ttl_ms } => Mutation::Set {

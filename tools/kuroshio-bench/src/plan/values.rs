@@ -98,6 +98,13 @@ impl ValueGenerator {
         Ok(sample.len() as f64 / compressed_bytes.max(1) as f64)
     }
 
+    /// Returns the expected length of a value.
+    pub fn get_mean_bytes(&self) -> f64 {
+        let [min_bytes, max_bytes] = self.value_bytes.map(f64::from);
+        let (lower_bound, upper_bound) = (min_bytes.max(0.5), max_bytes + 1.0);
+        ((upper_bound - lower_bound) / (upper_bound / lower_bound).ln() - 0.5).clamp(min_bytes, max_bytes)
+    }
+
     /// Returns the value with `value_seed`, after `patch_count` patches. Its length is log-uniform.
     pub fn build_value(&self, value_seed: u64, patch_count: u32) -> Value {
         let bytes = self.build_bytes(value_seed, patch_count);

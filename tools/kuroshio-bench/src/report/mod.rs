@@ -1,6 +1,7 @@
 //! The report of a run, as JSON and as a table. `docs/reference/bench.md` describes every field.
 
 pub mod latency;
+mod phases;
 pub mod results;
 pub mod statistics;
 mod table;
@@ -13,7 +14,8 @@ use serde::Serialize;
 
 use crate::verify::TenantFindings;
 use latency::Latencies;
-use results::RunResults;
+use phases::{PhaseReport, build_phase_reports};
+use results::{RunResults, StageSpan};
 use statistics::TenantStatistics;
 
 const VIOLATION_EXIT_CODE: u8 = 1;
@@ -31,7 +33,7 @@ pub struct Percentiles {
 }
 
 impl Percentiles {
-    fn new(latencies: &Latencies) -> Self {
+    fn new<const PRECISION: u8>(latencies: &Latencies<PRECISION>) -> Self {
         let [p50, p99, p999, max] =
             [0.5, 0.99, 0.999, 1.0].map(|quantile| latencies.get_quantile_ms(quantile));
         Self {
@@ -135,7 +137,11 @@ pub struct Report {
     pub system_bundle_count: u64,
     pub trimmed_gap_count: u64,
     pub incomplete_database_count: u64,
+    pub sampled_database_count: u64,
+    pub is_verified: bool,
     pub violations: Vec<String>,
+    pub stages: BTreeMap<String, StageSpan>,
+    pub phases: Vec<PhaseReport>,
     pub tenants: BTreeMap<String, Summary>,
     /// Empty in the report of one of several workers, whose `worker_results` hold it in less space.
     pub timeline: Vec<TimelinePoint>,
@@ -182,7 +188,11 @@ impl Report {
             system_bundle_count: findings.system_bundle_count,
             trimmed_gap_count: findings.trimmed_gap_count,
             incomplete_database_count: findings.incomplete_database_count,
+            sampled_database_count: findings.sampled_database_count,
+            is_verified: results.is_verified,
             violations: findings.messages.clone(),
+            stages: results.stages.clone(),
+            phases: build_phase_reports(results),
             tenants: tenants.collect(),
             timeline: if results.is_partial() { Vec::new() } else { build_timeline(results) },
             worker_results: is_mergeable.then(|| results.encode_compact()),
@@ -192,7 +202,7 @@ impl Report {
     /// Returns success only if the verification is complete and found no violation.
     pub fn get_exit_code(&self) -> ExitCode {
         match (self.total.violation_count, self.incomplete_database_count) {
-            (0, 0) => ExitCode::SUCCESS,
+            (0, 0) if self.is_verified => ExitCode::SUCCESS,
             (0, _) => INCOMPLETE_EXIT_CODE.into(),
             _ => VIOLATION_EXIT_CODE.into(),
         }

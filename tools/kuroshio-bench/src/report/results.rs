@@ -14,12 +14,21 @@ use crate::verify::Findings;
 const COMPRESSION_LEVEL: u8 = 6;
 const MAX_DECOMPRESSED_BYTES: usize = 1 << 30;
 
+/// The time from the first worker's start of a stage to the last one's end of it, and the size of the rows that it wrote.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct StageSpan {
+    pub start_time_ms: u64,
+    pub end_time_ms: u64,
+    pub written_bytes: u64,
+}
+
 /// Everything that a report is computed from.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct RunResults {
     pub run_id: String,
     pub workload_name: String,
     pub tenant_names: Vec<String>,
+    pub region_names: Vec<String>,
     /// The indexes of the workers whose results these are.
     pub workers: Vec<usize>,
     pub worker_count: usize,
@@ -27,6 +36,10 @@ pub struct RunResults {
     pub start_time_ms: u64,
     pub statistics: Statistics,
     pub findings: Findings,
+    /// Whether `findings` includes the replay.
+    pub is_verified: bool,
+    /// The stages of the set-up, by name.
+    pub stages: BTreeMap<String, StageSpan>,
     /// The CPU time of each node during the measurement, by name. Only the first worker samples it.
     pub node_cpu_s: BTreeMap<String, f64>,
     /// The CPU time of the workers during the measurement.
@@ -85,6 +98,13 @@ impl RunResults {
         }
         self.statistics.merge_from(other.statistics);
         self.findings.merge_from(other.findings);
+        self.is_verified &= other.is_verified;
+        for (name, other_span) in other.stages {
+            let span = self.stages.entry(name).or_insert(StageSpan { written_bytes: 0, ..other_span });
+            span.start_time_ms = span.start_time_ms.min(other_span.start_time_ms);
+            span.end_time_ms = span.end_time_ms.max(other_span.end_time_ms);
+            span.written_bytes += other_span.written_bytes;
+        }
         self.node_cpu_s.extend(other.node_cpu_s);
         self.client_cpu_s += other.client_cpu_s;
         Ok(())

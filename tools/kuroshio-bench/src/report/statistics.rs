@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kuroshio_proto::UnknownReason;
 use serde::{Deserialize, Serialize};
 
 use super::latency::Latencies;
-use crate::workload::Workload;
+use super::phases::CellStatistics;
+use crate::plan::Plan;
 
 /// The two requests of a transaction.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -23,6 +23,7 @@ pub enum RequestKind {
 #[derive(Debug, Clone, Copy)]
 pub struct Sample {
     pub tenant: usize,
+    pub home_region: usize,
     /// The scheduled time, since the start of the warm-up.
     pub scheduled_offset: Duration,
     /// The configured RTT to the home region, or `None` for a client in that region.
@@ -60,6 +61,11 @@ pub struct Statistics {
     warmup: Duration,
     pub duration: Duration,
     pub tenants: Vec<TenantStatistics>,
+    /// The measured time at which each phase begins. The first is 0.
+    pub phase_starts: Vec<Duration>,
+    region_count: usize,
+    /// By phase, then tenant, then home region.
+    pub cells: Vec<CellStatistics>,
     /// The time from a transaction's scheduled time to its first request: the generator's share of the latency.
     pub send_delay: Latencies,
     /// The time from a commit to a remote subscriber, minus half of the round trip.
@@ -76,8 +82,9 @@ pub struct Statistics {
 }
 
 impl Statistics {
-    /// Creates empty statistics for a run of `workload`.
-    pub fn new(workload: &Workload) -> Self {
+    /// Creates empty statistics for a run of `plan`.
+    pub fn new(plan: &Plan) -> Self {
+        let workload = &plan.workload;
         let duration = Duration::from_secs_f64(workload.duration_s);
         let tenant = TenantStatistics {
             seconds: vec![SecondStatistics::default(); workload.duration_s.ceil() as usize],
@@ -85,7 +92,29 @@ impl Statistics {
             ..Default::default()
         };
         let tenants = vec![tenant; workload.tenants.len()];
-        Self { warmup: Duration::from_secs_f64(workload.warmup_s), duration, tenants, ..Default::default() }
+        let starts = workload.phases.iter().map(|phase| Duration::from_secs_f64(phase.start_s));
+        let mut phase_starts =
+            Vec::from_iter([Duration::ZERO].into_iter().chain(starts.filter(|&start| start < duration)));
+        phase_starts.dedup();
+        let region_count = plan.get_region_count();
+        let cells = vec![CellStatistics::default(); phase_starts.len() * tenants.len() * region_count];
+        let warmup = Duration::from_secs_f64(workload.warmup_s);
+        Self { warmup, duration, tenants, phase_starts, region_count, cells, ..Default::default() }
+    }
+
+    /// Returns the cell of `sample` in the phase of `offset`, unless that is outside the measurement.
+    fn select_cell(&mut self, sample: &Sample, offset: Duration) -> Option<&mut CellStatistics> {
+        let time = self.get_measured_time(offset)?;
+        let phase = self.phase_starts.partition_point(|&start| start <= time) - 1;
+        Some(
+            &mut self.cells
+                [(phase * self.tenants.len() + sample.tenant) * self.region_count + sample.home_region],
+        )
+    }
+
+    fn select_cell_latencies(&mut self, sample: &Sample, kind: RequestKind) -> Option<&mut Latencies<2>> {
+        let cell = self.select_cell(sample, sample.scheduled_offset)?;
+        Some(if kind == RequestKind::Commit { &mut cell.commit_excess } else { &mut cell.read_excess })
     }
 
     /// Converts a time since the start of the warm-up to a time inside the measurement.
@@ -93,9 +122,12 @@ impl Statistics {
         offset.checked_sub(self.warmup).filter(|&time| time < self.duration)
     }
 
-    /// Counts a transaction that is scheduled at `offset`.
-    pub fn record_arrival(&mut self, tenant: usize, offset: Duration) {
-        self.tenants[tenant].offered_count += u64::from(self.get_measured_time(offset).is_some());
+    /// Counts a scheduled transaction.
+    pub fn record_arrival(&mut self, sample: &Sample) {
+        if let Some(cell) = self.select_cell(sample, sample.scheduled_offset) {
+            cell.offered_count += 1;
+            self.tenants[sample.tenant].offered_count += 1;
+        }
     }
 
     /// Records that a transaction that was scheduled at `offset` started `delay` later.
@@ -112,6 +144,9 @@ impl Statistics {
             total.record_latency(excess_us, 1);
             second.into_iter().for_each(|second| second.record_latency(excess_us, 1));
         }
+        self.select_cell_latencies(sample, kind)
+            .into_iter()
+            .for_each(|cell| cell.record_latency(excess_us, 1));
     }
 
     /// Returns the distribution of the whole measurement and, for a commit, that of the scheduled second.
@@ -145,6 +180,7 @@ impl Statistics {
     /// Counts a transaction whose last answer arrived at `offset`.
     pub fn record_completion(&mut self, sample: &Sample, offset: Duration, is_rejected: bool) {
         self.total_completed_count += 1;
+        self.select_cell(sample, offset).into_iter().for_each(|cell| cell.completed_count += 1);
         if is_rejected && self.get_measured_time(sample.scheduled_offset).is_some() {
             self.tenants[sample.tenant].not_committed_count += 1;
         }
@@ -156,9 +192,12 @@ impl Statistics {
     }
 
     /// Counts a transaction without a final outcome, and the requests of it that have no answer.
-    pub fn record_unknown(&mut self, sample: &Sample, lacks_read: bool, lacks_commit: bool) {
-        match self.get_measured_time(sample.scheduled_offset) {
-            Some(_) => self.tenants[sample.tenant].unknown_count += 1,
+    pub fn record_unknown(&mut self, sample: &Sample, cause: &str, lacks_read: bool, lacks_commit: bool) {
+        match self.select_cell(sample, sample.scheduled_offset) {
+            Some(cell) => {
+                *cell.unknown_counts.entry(cause.to_owned()).or_default() += 1;
+                self.tenants[sample.tenant].unknown_count += 1;
+            }
             None => self.warmup_unknown_count += 1,
         }
         let kinds = [lacks_read.then_some(RequestKind::Read), lacks_commit.then_some(RequestKind::Commit)];
@@ -167,18 +206,14 @@ impl Statistics {
                 total.record_unanswered();
                 second.into_iter().for_each(Latencies::record_unanswered);
             }
+            self.select_cell_latencies(sample, kind).into_iter().for_each(Latencies::record_unanswered);
         }
-    }
-
-    /// Counts a request that ended without an answer.
-    pub fn record_error(&mut self, reason: UnknownReason) {
-        let name = serde_json::to_value(reason).expect("a reason is a JSON string");
-        *self.error_counts.entry(name.as_str().unwrap_or_default().to_owned()).or_default() += 1;
     }
 
     /// Adds the statistics of another part of the same run.
     pub fn merge_from(&mut self, other: Self) {
         self.tenants.iter_mut().zip(&other.tenants).for_each(|(tenant, other)| tenant.merge_from(other));
+        self.cells.iter_mut().zip(&other.cells).for_each(|(cell, other)| cell.merge_from(other));
         self.send_delay.merge_from(&other.send_delay);
         self.remote_feed_excess.merge_from(&other.remote_feed_excess);
         self.unknown_delay.merge_from(&other.unknown_delay);

@@ -3,6 +3,8 @@
 use std::fmt;
 
 use comfy_table::{CellAlignment, Table, presets};
+use indicatif::DecimalBytes;
+use itertools::{Itertools, chain};
 
 use super::latency::UNANSWERED_LATENCY_MS;
 use super::{Percentiles, Report, Summary};
@@ -71,10 +73,50 @@ impl Report {
         }
         table
     }
-}
 
-impl fmt::Display for Report {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+    /// Has the sums of each tenant and of each home region, and those of their pairs that have unknown outcomes.
+    fn build_phase_table(&self) -> Table {
+        let header = [
+            "from (s)",
+            "tenant",
+            "home region",
+            "unknown",
+            "offered/s",
+            "completed/s",
+            "commit - RTT p50",
+            "p99",
+            "read - RTT p99",
+        ];
+        let mut table = create_table(&header, 4);
+        for phase in &self.phases {
+            let mut start = phase.start_s.to_string();
+            for row in phase.rows.iter().filter(|row| {
+                row.tenant.is_none() || row.home_region.is_none() || !row.unknown_counts.is_empty()
+            }) {
+                let names = [&row.tenant, &row.home_region]
+                    .map(|name| name.as_deref().unwrap_or("(all)").escape_debug().to_string());
+                let causes =
+                    row.unknown_counts.iter().map(|(cause, count)| format!("{count} {cause}")).join(", ");
+                let rates = [row.offered_per_s, row.completed_per_s].map(|rate| format!("{rate:.0}"));
+                let latencies = [row.commit_excess_ms.p50, row.commit_excess_ms.p99, row.read_excess_ms.p99]
+                    .map(format_latency);
+                table.add_row(chain!([std::mem::take(&mut start)], names, [causes], rates, latencies));
+            }
+        }
+        table
+    }
+
+    /// Returns the part that is known before the verification.
+    pub fn format_measurements(&self) -> impl fmt::Display {
+        fmt::from_fn(|formatter| self.write_measurements(formatter))
+    }
+
+    /// Returns the rest.
+    pub fn format_findings(&self) -> impl fmt::Display {
+        fmt::from_fn(|formatter| self.write_findings(formatter))
+    }
+
+    fn write_measurements(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             formatter,
             "Workload {:?}, run {}, {} s measured\n",
@@ -82,6 +124,15 @@ impl fmt::Display for Report {
         )?;
         writeln!(formatter, "{}\n", self.build_throughput_table().trim_fmt())?;
         writeln!(formatter, "{}\n", self.build_latency_table().trim_fmt())?;
+        if self.phases.len() > 1 || self.total.unknown_count > 0 {
+            writeln!(formatter, "{}\n", self.build_phase_table().trim_fmt())?;
+        }
+        for (name, span) in self.stages.iter().filter(|(_, span)| span.written_bytes > 0) {
+            let duration_s = (span.end_time_ms - span.start_time_ms).max(1) as f64 / 1000.0;
+            let [size, rate] =
+                [span.written_bytes, (span.written_bytes as f64 / duration_s) as u64].map(DecimalBytes);
+            writeln!(formatter, "Stage {name:?}: {size} in {duration_s:.1} s, {rate}/s")?;
+        }
         if let Percentiles { count: 1.., p50, p99, .. } = self.remote_feed_excess_ms {
             let [p50, p99] = [p50, p99].map(format_latency);
             writeln!(formatter, "Commit to remote subscriber, above RTT / 2: p50 {p50} ms, p99 {p99} ms")?;
@@ -102,16 +153,39 @@ impl fmt::Display for Report {
             ("Unknown outcomes during the warm-up", self.warmup_unknown_count),
             ("Subscribers that did not catch up", self.lagging_subscriber_count),
             ("Feed requests behind the retention", self.feed_trimmed_count),
+        ];
+        write_counts(formatter, &warnings)?;
+        self.error_counts
+            .iter()
+            .try_for_each(|(reason, count)| writeln!(formatter, "Requests that ended with {reason}: {count}"))
+    }
+
+    fn write_findings(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if !self.is_verified {
+            writeln!(formatter, "The verification has not finished")?;
+        }
+        let notes = [
+            (
+                "Databases whose final scan covered only the written keys and a random sample",
+                self.sampled_database_count,
+            ),
             ("Databases whose verification is incomplete", self.incomplete_database_count),
         ];
-        for (description, count) in warnings.into_iter().filter(|&(_, count)| count > 0) {
-            writeln!(formatter, "{description}: {count}")?;
-        }
-        for (reason, count) in &self.error_counts {
-            writeln!(formatter, "Requests that ended with {reason}: {count}")?;
-        }
+        write_counts(formatter, &notes)?;
         let Summary { verified_count, violation_count, .. } = self.total;
         writeln!(formatter, "Verified {verified_count} answers: {violation_count} violations")?;
         self.violations.iter().try_for_each(|message| writeln!(formatter, "  {message}"))
+    }
+}
+
+fn write_counts(formatter: &mut fmt::Formatter<'_>, counts: &[(&str, u64)]) -> fmt::Result {
+    let mut positive_counts = counts.iter().filter(|&&(_, count)| count > 0);
+    positive_counts.try_for_each(|(description, count)| writeln!(formatter, "{description}: {count}"))
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.write_measurements(formatter)?;
+        self.write_findings(formatter)
     }
 }

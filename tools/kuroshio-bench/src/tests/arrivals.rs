@@ -13,7 +13,7 @@ fn create_plan() -> Plan {
     let mut workload = Workload::parse_toml(EVERY_OPERATION).unwrap();
     workload.rate = 200_000.0;
     workload.tenants[0].database_count = 1000;
-    Plan::new(workload, create_topology(), "test").unwrap()
+    Plan::new(workload, create_topology(), "test", None).unwrap()
 }
 
 /// Returns the generators of two workers with overlapping regions and several threads.
@@ -65,15 +65,14 @@ fn a_reshuffle_changes_the_popular_database_and_key_for_the_rest_of_the_run() {
     let [before, during, after] = [0.0..0.7, 0.7..1.2, 1.2..1.7].map(|time_s| {
         let arrivals = list_arrivals(&plan, time_s);
         let arrivals = arrivals.iter().filter(|arrival| arrival.target.database < 1000);
-        let transactions = arrivals.clone().map(|arrival| plan.tenants[0].derive_transaction(arrival.id));
+        let transactions = arrivals.clone().map(|arrival| plan.tenants[0].derive_transaction(0, arrival.id));
         let trades = transactions.filter(|transaction| transaction.program.max_attempts == 3);
         let popular_key = find_most_frequent(trades.map(|transaction| transaction.get_key(Slot(0))));
         (find_most_frequent(arrivals.map(|arrival| arrival.target.database)), popular_key)
     });
     assert!(before.0 != during.0 && before.1 != during.1);
     assert_eq!(during, after);
-    let preloaded_keys: Vec<_> = plan.tenants[0].list_preload_writes(0, 0).map(|(key, _)| key).collect();
-    assert_eq!((preloaded_keys.len(), preloaded_keys[0]), (40, before.1));
+    assert!(plan.tenants[0].get_preloaded_value(0, before.1).is_some());
 }
 
 #[test]
@@ -88,7 +87,7 @@ fn value_sizes_are_log_uniform() {
 fn the_generators_of_each_region_have_its_client_count() {
     let mut workload = Workload::parse_toml(EVERY_OPERATION).unwrap();
     workload.client.count = 100;
-    let plan = Plan::new(workload, create_topology(), "test").unwrap();
+    let plan = Plan::new(workload, create_topology(), "test", None).unwrap();
     let shares = list_shares(&plan);
     for region in 0..3 {
         assert_eq!(shares.iter().map(|share| share.client_counts[region]).sum::<usize>(), 100);

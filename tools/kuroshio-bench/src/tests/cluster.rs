@@ -1,6 +1,6 @@
 //! An in-memory cluster with injectable faults.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,6 +35,8 @@ pub enum Fault {
     LostCommit,
     /// One acknowledged commit keeps its sequence number and feed event, but its writes are lost.
     LostWrites,
+    /// One commit is refused as invalid, which ends a preload.
+    InvalidCommit,
     /// One bundle is executed twice.
     DoubledCommit,
     /// A second copy of a bundle is executed again.
@@ -92,6 +94,7 @@ impl FaultyDatabase {
         let is_faulty_commit = self.commit_count == FAULTY_COMMIT_NUMBER;
         let outcome = match fault {
             _ if has_timeouts && self.commit_count % 20 == 10 => return timeout(),
+            Fault::InvalidCommit if is_faulty_commit => return Err(InvalidRequest::new("injected").into()),
             Fault::LostCommit if is_faulty_commit => database.clone().apply_bundle(&bundle),
             Fault::LeaseClockOffsetMs(offset_ms) => {
                 database.serial.model.confirmed_offset_ms = offset_ms;
@@ -154,6 +157,11 @@ pub struct MemoryCluster {
 impl MemoryCluster {
     pub fn new(fault: Fault) -> Self {
         Self { fault, databases: Arc::default() }
+    }
+
+    /// Changes the rows of a database without a commit.
+    pub fn change_entries(&self, name: &str, change: impl FnOnce(&mut BTreeMap<Key, Entry>)) {
+        self.access_database(name, |faulty| change(&mut faulty.database.serial.model.entries))
     }
 
     fn access_database<T>(&self, name: &str, access: impl FnOnce(&mut FaultyDatabase) -> T) -> T {

@@ -3,6 +3,7 @@
 mod arrivals;
 mod cluster;
 mod database;
+mod datasets;
 
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -27,7 +28,7 @@ struct CommandLine {
     arguments: BenchArguments,
 }
 
-fn create_topology() -> Topology {
+pub fn create_topology() -> Topology {
     Topology {
         region_names: ["east", "west", "north"].map(String::from).into(),
         rtt_ms: vec![vec![1.0; 3]; 3],
@@ -52,7 +53,20 @@ fn run_worker(cluster: &MemoryCluster, workload: &str, flags: &str) -> Result<Ru
         topology: create_topology(),
         metrics: Default::default(),
     };
-    crate::build_runtime()?.block_on(run_workload(&arguments, Workload::parse_toml(workload)?, cluster))
+    let mut early_report = None;
+    let handle_measurements = |results: &RunResults| {
+        early_report = Some(Report::new(results, false));
+        Ok(())
+    };
+    let run = run_workload(&arguments, Workload::parse_toml(workload)?, cluster, handle_measurements);
+    let results = crate::build_runtime()?.block_on(run)?;
+    let early_report = early_report.expect("the measurements precede the verification");
+    assert_ne!(early_report.get_exit_code(), ExitCode::SUCCESS);
+    assert_eq!(
+        early_report.format_measurements().to_string(),
+        Report::new(&results, false).format_measurements().to_string()
+    );
+    Ok(results)
 }
 
 fn run_with_fault(fault: Fault, workload: &str) -> Report {
@@ -103,6 +117,14 @@ fn verifies_every_operation() {
     );
     assert_eq!(report.tenants["one key"].local_commit_ms.count, 0);
     assert_eq!(report.timeline.len(), 4);
+    let list_offered_regions = |phase: usize| {
+        let rows = report.phases[phase].rows.iter().filter(|row| row.tenant.as_deref() == Some("one key"));
+        Vec::from_iter(rows.filter(|row| row.offered_per_s > 0.0).map(|row| row.home_region.as_deref()))
+    };
+    assert_eq!(
+        [0, 1, 2].map(list_offered_regions),
+        [vec![None, Some("west")], vec![], vec![None, Some("west")]]
+    );
     let json = serde_json::to_value(&report).unwrap();
     for path in ["/offered_per_s", "/remote_commit_excess_ms/p999", "/tenants/mixed/local_commit_ms/max"] {
         assert!(json.pointer(path).and_then(|value| value.as_f64()).unwrap() > 0.0, "{path}");
@@ -167,6 +189,12 @@ fn resolves_unknown_outcomes() {
     assert_verified(&report);
     assert!(report.total.unknown_count > 0);
     assert_eq!(report.total.remote_commit_excess_ms.max, 1e9);
+    let rows = report.phases.iter().flat_map(|phase| &phase.rows);
+    let cells = rows.filter(|row| row.tenant.is_some() && row.home_region.is_some());
+    assert_eq!(
+        cells.filter_map(|row| row.unknown_counts.get("timeout")).sum::<u64>(),
+        report.total.unknown_count
+    );
 }
 
 #[test]
@@ -298,6 +326,17 @@ fn finds_a_doubled_commit_in_a_split_run() {
     let report = merge_results(&workers.into_iter().collect::<Result<Vec<_>>>().unwrap()).unwrap();
     assert_violation(&report, "no client received this bundle's outcome");
     assert_eq!(report.total.violation_count, 1);
+}
+
+#[test]
+fn a_worker_waits_beyond_its_timeout_for_a_preload_that_continues() {
+    // One worker loads 16 groups of 300 ms each.
+    let workload =
+        create_workload(64, "read = ['get c0']").replace("[8, 64]", "[262144, 262144]\npreload_fraction = 1");
+    let flags = ["--barrier-timeout-s 4"; 2];
+    for results in run_workers(&MemoryCluster::new(Fault::SlowCommits), &workload, &flags) {
+        results.unwrap();
+    }
 }
 
 #[test]

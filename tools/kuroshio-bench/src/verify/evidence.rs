@@ -6,19 +6,16 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use kuroshio_progress::start_step_progress;
-use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
-use kuroshio_proto::{
-    ChangesRequest, KeyRange, Outcome, RangeRead, ReadRequest, RejectionReason, RequestError, Unknown,
-};
+use kuroshio_proto::{ChangesRequest, Outcome, RejectionReason, RequestError, Unknown};
+use tokio::sync::Semaphore;
 
+use super::final_state::FinalSample;
 use super::replay::Evidence;
 use super::{FeedLog, Findings};
-use crate::digest::{digest_page, list_scans};
 use crate::history::{Interval, Record, RecordKind};
-use crate::keys::{KeyCode, KeySpace};
 use crate::load::Observations;
 use crate::plan::DatabaseIndex;
+use crate::progress::start_progress;
 use crate::run::RunContext;
 
 const CONCURRENT_CANCELLATION_COUNT: usize = 8192;
@@ -36,7 +33,7 @@ impl CircuitBreaker {
     const MAX_FAILURE_COUNT: usize = 200;
 
     /// Awaits `request`, unless too many requests have failed. Returns `None` for a failure.
-    async fn send_request<T>(&self, request: impl Future<Output = Result<T, RequestError>>) -> Option<T> {
+    pub async fn send_request<T>(&self, request: impl Future<Output = Result<T, RequestError>>) -> Option<T> {
         if self.failure_count.load(Ordering::Relaxed) >= Self::MAX_FAILURE_COUNT {
             return None;
         }
@@ -60,7 +57,7 @@ pub async fn resolve_unknown_bundles(context: &RunContext, observations: &mut Ob
         });
         !(bundle.is_refused && may_expire)
     });
-    let progress = start_step_progress("resolving unknowns", bundles.len() as u64);
+    let progress = start_progress("resolving unknowns", bundles.len() as u64);
     let circuit_breaker = CircuitBreaker::default();
     let cancellations = stream::iter(bundles).map(async |bundle| {
         let name = context.plan.get_database_name(bundle.database);
@@ -69,7 +66,7 @@ pub async fn resolve_unknown_bundles(context: &RunContext, observations: &mut Ob
             return (bundle.database, Record::new(RecordKind::Unresolved, bundle.id.0, 0, 0));
         };
         let interval = context.clock.get_interval(bundle.send_time, Instant::now());
-        let mut record = Record::from_outcome(bundle.id, &outcome, interval);
+        let mut record = Record::from_outcome(bundle.id, &outcome, context.get_base_sequence(bundle.database), interval);
         if matches!(outcome, Outcome::NotCommitted(rejection) if rejection.reason == RejectionReason::Cancelled) {
             record.kind = RecordKind::Cancelled;
         }
@@ -86,16 +83,25 @@ pub async fn resolve_unknown_bundles(context: &RunContext, observations: &mut Ob
 pub struct EvidenceCollector<'a> {
     pub context: &'a RunContext,
     pub circuit_breaker: &'a CircuitBreaker,
+    /// Bounds the reads of the final state over all databases.
+    pub read_permits: &'a Semaphore,
     pub database: DatabaseIndex,
 }
 
 impl EvidenceCollector<'_> {
     /// Appends the final state and the feed events of all gaps to `records`, which are in sequence order.
-    pub async fn collect_evidence(&self, records: &mut Vec<Record>, findings: &mut Findings) -> Evidence {
+    pub async fn collect_evidence(
+        &self,
+        records: &mut Vec<Record>,
+        sample: Option<&FinalSample>,
+        findings: &mut Findings,
+    ) -> Evidence {
         let mut evidence = Evidence::default();
-        let mut pages = Vec::new();
-        let has_final_state = self.read_final_state(&mut pages).await.is_some();
-        let gaps = list_gaps(records.iter().chain(&pages));
+        let pages = self.read_final_state(sample).await;
+        let has_final_state = pages.is_some();
+        let mut pages = pages.unwrap_or_default();
+        pages.sort_by_key(|page| page.sequence);
+        let gaps = list_gaps(self.context.get_base_sequence(self.database), records.iter().chain(&pages));
         records.extend(pages);
         let mut log = FeedLog::default();
         let has_events =
@@ -103,31 +109,6 @@ impl EvidenceCollector<'_> {
         log.move_records_into(records, findings);
         evidence.is_incomplete = !has_final_state || !has_events;
         evidence
-    }
-
-    async fn read_final_state(&self, pages: &mut Vec<Record>) -> Option<()> {
-        let connection = self.context.get_home_connection(self.database);
-        let name = self.context.plan.get_database_name(self.database);
-        let mut start_code = KeySpace::Counters.get_start_code();
-        let mut range =
-            KeyRange { start: KeySpace::Counters.get_range().start, end: KeySpace::Values.get_range().end };
-        loop {
-            let ranges =
-                vec![RangeRead { range, limit: MAX_READ_ENTRY_COUNT, reverse: false, count_only: false }];
-            let request = connection.read_keys(name, ReadRequest { ranges, ..Default::default() });
-            let response = self.circuit_breaker.send_request(request).await?;
-            let page = list_scans(&response).next()?;
-            pages.push(Record {
-                detail: page.entries.len() as u16,
-                digest: digest_page(&page),
-                ..Record::new(RecordKind::FinalPage, start_code.0, response.sequence, response.time_ms)
-            });
-            let Some(remainder) = &response.ranges[0].remainder else { return Some(()) };
-            // A key that has no code fails the digest of its page.
-            let last_code =
-                KeyCode::decode_key(&page.entries.last()?.key).filter(|&code| code >= start_code)?;
-            (start_code, range) = (KeyCode(last_code.0 + 1), remainder.clone());
-        }
     }
 
     async fn read_feed(
@@ -181,10 +162,10 @@ impl EvidenceCollector<'_> {
     }
 }
 
-/// Returns ranges that cover every sequence number up to the highest that has no outcome and no feed event.
-fn list_gaps<'a>(sorted_records: impl Iterator<Item = &'a Record>) -> Vec<Range<u64>> {
+/// Returns ranges that cover every sequence number of the run that has no outcome and no feed event.
+fn list_gaps<'a>(base_sequence: u32, sorted_records: impl Iterator<Item = &'a Record>) -> Vec<Range<u64>> {
     let mut gaps: Vec<Range<u64>> = Vec::new();
-    let mut next_sequence = 1;
+    let mut next_sequence = u64::from(base_sequence) + 1;
     for record in sorted_records {
         let end = u64::from(record.sequence) + u64::from(record.kind > RecordKind::FeedEvent);
         if next_sequence < end {

@@ -30,6 +30,8 @@ pub struct Findings {
     pub feed_trimmed_count: u64,
     /// Databases that the cluster was too unavailable after the run to verify to the end.
     pub incomplete_database_count: u64,
+    /// Databases of whose final state only the written keys and a random sample were read.
+    pub sampled_database_count: u64,
 }
 
 impl Findings {
@@ -82,5 +84,6 @@ impl Findings {
         self.trimmed_gap_count += other.trimmed_gap_count;
         self.feed_trimmed_count += other.feed_trimmed_count;
         self.incomplete_database_count += other.incomplete_database_count;
+        self.sampled_database_count += other.sampled_database_count;
     }
 }

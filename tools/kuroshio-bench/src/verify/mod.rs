@@ -9,6 +9,7 @@ mod board;
 mod board_rows;
 mod evidence;
 mod feed_log;
+mod final_state;
 mod findings;
 mod model;
 mod replay;
@@ -18,9 +19,8 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use kuroshio_progress::start_step_progress;
 use rayon::prelude::*;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 pub use evidence::resolve_unknown_bundles;
 pub use feed_log::FeedLog;
@@ -28,11 +28,22 @@ pub use findings::{Findings, TenantFindings};
 
 use crate::history::{History, Record, RecordKind};
 use crate::plan::{DatabaseIndex, Plan};
+use crate::progress::start_progress;
 use crate::run::RunContext;
 use evidence::{CircuitBreaker, EvidenceCollector};
+use final_state::FinalSample;
 
-/// The databases whose evidence is collected at a time. Each holds one page of up to 4 MiB.
+/// The databases whose evidence is collected at a time, and their reads in flight, each of up to 4 MiB.
 const CONCURRENT_DATABASE_COUNT: usize = 512;
+
+/// What the verifications of all databases share.
+struct Verifier {
+    context: RunContext,
+    circuit_breaker: CircuitBreaker,
+    read_permits: Semaphore,
+    /// The size of the preload, if it is too large to be scanned whole.
+    sampled_bytes: Option<u64>,
+}
 
 fn sort_records(records: &mut [Record]) {
     records.par_sort_unstable_by_key(|record| (u64::from(record.sequence) << 8) | record.kind as u64);
@@ -71,19 +82,26 @@ async fn run_on_thread_pool<T: Send + 'static>(work: impl FnOnce() -> T + Send +
     Ok(receiver.await?)
 }
 
-/// Verifies `databases`, of which `history` holds every worker's records.
+/// Verifies `databases`, of which `history` holds every worker's records. A preload above `full_scan_bytes` is sampled.
 pub async fn verify_databases(
     context: &RunContext,
     mut databases: Vec<DatabaseIndex>,
     mut history: History,
+    full_scan_bytes: u64,
 ) -> Result<Findings> {
-    let progress = start_step_progress("verifying", databases.len() as u64);
+    let progress = start_progress("verifying", databases.len() as u64);
     // The longest replay bounds the total time, so it starts first.
     databases.sort_by_key(|&database| std::cmp::Reverse(history.databases[database as usize].len()));
-    let circuit_breaker = Arc::new(CircuitBreaker::default());
+    let verifier = Arc::new(Verifier {
+        context: context.clone(),
+        circuit_breaker: CircuitBreaker::default(),
+        read_permits: Semaphore::new(CONCURRENT_DATABASE_COUNT),
+        sampled_bytes: Some(context.plan.estimate_preloaded_bytes())
+            .filter(|&size_bytes| size_bytes > full_scan_bytes),
+    });
     let verifications = stream::iter(databases).map(|database| {
         let records = std::mem::take(history.get_records_mut(database));
-        let task = tokio::spawn(verify_database(context.clone(), circuit_breaker.clone(), database, records));
+        let task = tokio::spawn(verify_database(verifier.clone(), database, records));
         async { task.await? }
     });
     let mut verifications = verifications.buffer_unordered(CONCURRENT_DATABASE_COUNT);
@@ -96,27 +114,30 @@ pub async fn verify_databases(
 }
 
 async fn verify_database(
-    context: RunContext,
-    circuit_breaker: Arc<CircuitBreaker>,
+    verifier: Arc<Verifier>,
     database: DatabaseIndex,
     mut records: Vec<Record>,
 ) -> Result<Findings> {
-    let sort = move || {
+    let (plan, sampled_bytes) = (verifier.context.plan.clone(), verifier.sampled_bytes);
+    let (mut records, sample) = run_on_thread_pool(move || {
         sort_records(&mut records);
-        records
-    };
-    let mut records = run_on_thread_pool(sort).await?;
-    let mut findings = Findings::default();
-    let collector = EvidenceCollector { context: &context, circuit_breaker: &circuit_breaker, database };
-    let evidence = collector.collect_evidence(&mut records, &mut findings).await;
+        let sample = sampled_bytes
+            .and_then(|total_bytes| FinalSample::select_keys(&plan, database, &records, total_bytes));
+        (records, sample)
+    })
+    .await?;
+    let mut findings = Findings { sampled_database_count: sample.is_some().into(), ..Findings::default() };
+    let Verifier { context, circuit_breaker, read_permits, .. } = &*verifier;
+    let collector = EvidenceCollector { context, circuit_breaker, read_permits, database };
+    let evidence = collector.collect_evidence(&mut records, sample.as_ref(), &mut findings).await;
     run_on_thread_pool(move || {
         sort_records(&mut records);
         replay::replay_database(
-            &context.plan,
+            &verifier.context,
             database,
             &records,
             evidence,
-            context.max_clock_skew_ms,
+            sample.as_ref(),
             &mut findings,
         );
         findings

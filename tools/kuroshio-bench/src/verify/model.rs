@@ -1,11 +1,13 @@
 //! A serial model of one database, for the operations of the workload format. Its answers share no code with the
 //! cluster's evaluator. It stores the seed of each value, and builds the bytes only for an answer.
+//! It stores a preloaded row only once the run changes it.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use foldhash::HashMap;
+use itertools::Itertools;
 use kuroshio_proto::limits::MAX_RESULT_BYTES;
 use kuroshio_proto::{
     Change, Commit, Entry, FailedCheck, Key, MutationResult, Outcome, Rejection, RejectionReason, ScoreMode,
@@ -15,7 +17,7 @@ use kuroshio_proto::{
 use super::board::Board;
 use super::board_rows::{BoardRows, Move};
 use super::ttl_delays::TtlDelays;
-use crate::keys::{KeyCode, KeySpace};
+use crate::keys::{KEY_SPACES, KeyCode, KeySpace};
 use crate::plan::{DatabaseIndex, TenantPlan, Transaction, TransactionId, ValueId};
 use crate::workload::{CheckStep, CounterFunction, MutationStep};
 
@@ -73,7 +75,7 @@ struct StoredValue {
 }
 
 impl StoredValue {
-    fn get_counter(&self) -> i64 {
+    fn get_counter(self) -> i64 {
         let ValueId::Counter(counter) = self.value else { unreachable!("the counter space holds {self:?}") };
         counter
     }
@@ -99,9 +101,9 @@ impl ExpectedChanges {
 pub struct Model<'plan> {
     tenant: &'plan TenantPlan,
     database: DatabaseIndex,
-    /// Includes expired keys until they are removed.
-    values: HashMap<KeyCode, StoredValue>,
-    /// The keys of `values`. An overwrite, the most frequent operation, does not touch this tree.
+    /// Includes expired keys until they are removed. `None` is a preloaded key that was removed.
+    values: HashMap<KeyCode, Option<StoredValue>>,
+    /// The keys of `values` that are not preloaded. An overwrite, the most frequent operation, does not touch this tree.
     ordered_keys: BTreeSet<KeyCode>,
     /// The keys that the latest bundle wrote, in order, each with its previous content.
     undo_log: Vec<(KeyCode, Option<StoredValue>)>,
@@ -116,7 +118,7 @@ pub struct Model<'plan> {
 }
 
 impl<'plan> Model<'plan> {
-    /// Creates an empty database.
+    /// Creates a database that has its preloaded rows, with the version 0.
     pub fn new(tenant: &'plan TenantPlan, database: DatabaseIndex, has_feed_events: bool) -> Self {
         Self {
             tenant,
@@ -141,8 +143,15 @@ impl<'plan> Model<'plan> {
         self.get_expiry_ms(stored).is_none_or(|expiry_ms| expiry_ms > time_ms)
     }
 
-    fn get_live_value(&self, key: KeyCode, time_ms: u64) -> Option<&StoredValue> {
-        self.values.get(&key).filter(|stored| self.is_live(stored, time_ms))
+    fn get_stored_value(&self, key: KeyCode) -> Option<StoredValue> {
+        self.values.get(&key).copied().unwrap_or_else(|| {
+            let value = self.tenant.get_preloaded_value(self.database, key)?;
+            Some(StoredValue { value, sequence: 0, term: 0, deadline: None })
+        })
+    }
+
+    fn get_live_value(&self, key: KeyCode, time_ms: u64) -> Option<StoredValue> {
+        self.get_stored_value(key).filter(|stored| self.is_live(stored, time_ms))
     }
 
     /// Returns the sequence number that last wrote `key`, if it is live at `time_ms`.
@@ -156,14 +165,17 @@ impl<'plan> Model<'plan> {
             key: key.encode_key(),
             value: self.tenant.derive_value(stored.value),
             versionstamp: Versionstamp { sequence: stored.sequence.into(), term: stored.term },
-            expires_at_ms: self.get_expiry_ms(stored),
+            expires_at_ms: self.get_expiry_ms(&stored),
         })
     }
 
     fn list_live_keys(&self, range: Range<KeyCode>, time_ms: u64) -> impl Iterator<Item = KeyCode> {
+        let preloaded_keys =
+            KEY_SPACES.map(|space| self.tenant.list_preloaded_keys(self.database, space, &range));
         self.ordered_keys
             .range(range)
             .copied()
+            .merge(preloaded_keys.into_iter().flatten())
             .filter(move |&key| self.get_live_value(key, time_ms).is_some())
     }
 
@@ -175,11 +187,15 @@ impl<'plan> Model<'plan> {
     }
 
     fn replace_value(&mut self, key: KeyCode, stored: Option<StoredValue>) -> Option<StoredValue> {
-        let previous = match stored {
-            Some(stored) => self.values.insert(key, stored),
-            None => self.values.remove(&key),
-        };
+        let previous = self.get_stored_value(key);
+        let is_preloaded = self.tenant.get_preloaded_value(self.database, key).is_some();
+        if stored.is_some() || is_preloaded {
+            self.values.insert(key, stored);
+        } else {
+            self.values.remove(&key);
+        }
         match (previous, stored) {
+            _ if is_preloaded => false,
             (None, Some(_)) => self.ordered_keys.insert(key),
             (Some(_), None) => self.ordered_keys.remove(&key),
             _ => false,
@@ -245,13 +261,10 @@ impl<'plan> Model<'plan> {
         }
     }
 
-    /// Applies preload bundle number `bundle_index`, and returns its outcome.
+    /// Applies bundle number `bundle_index` of the preloaded scores, and returns its outcome.
     pub fn apply_preload(&mut self, bundle_index: u32, stamp: Stamp) -> Outcome {
-        for (key, value) in self.tenant.list_preload_writes(self.database, bundle_index) {
-            self.write_key(key, value, None, stamp);
-        }
-        let mut results = vec![MutationResult::Empty; self.undo_log.len()];
-        for (member, score) in self.tenant.list_preload_scores(bundle_index) {
+        let mut results = Vec::new();
+        for (member, score) in self.tenant.list_preload_scores(self.database, bundle_index) {
             results.push(self.write_score(member, score, results.len(), stamp));
         }
         stamp.build_commit(results)
@@ -339,7 +352,7 @@ impl<'plan> Model<'plan> {
         stamp: Stamp,
         result_bytes: &mut usize,
     ) -> Result<MutationResult, RejectionReason> {
-        let fresh_value = ValueId::from_mutation(self.database, id, index);
+        let fresh_value = transaction.get_fresh_value(id, index);
         let get_deadline = |ttl_ms: Option<u64>| {
             ttl_ms.map(|ttl_ms| Deadline { earliest_ms: stamp.time_ms + ttl_ms, sequence: stamp.sequence })
         };
@@ -416,8 +429,11 @@ impl<'plan> Model<'plan> {
 
     fn purge_range(&mut self, range: Range<KeyCode>, stamp: Stamp) {
         for key in Vec::from_iter(self.list_live_keys(range, stamp.time_ms)) {
-            let purged = StoredValue { deadline: PURGED_DEADLINE, ..self.values[&key] };
-            let previous = self.replace_value(key, (purged.sequence != stamp.sequence).then_some(purged));
+            let earlier_value = self.get_stored_value(key).filter(|stored| stored.sequence != stamp.sequence);
+            let previous = self.replace_value(
+                key,
+                earlier_value.map(|stored| StoredValue { deadline: PURGED_DEADLINE, ..stored }),
+            );
             self.undo_log.push((key, previous));
         }
     }
@@ -489,14 +505,14 @@ impl<'plan> Model<'plan> {
             changes.add_change(key.encode_claimed_key(deadline_ms), value, None, true);
         }
         for (key, previous) in first_writes {
-            let stored = self.values.get(&key);
+            let stored = self.get_stored_value(key);
             if stored.is_some_and(|stored| stored.deadline == PURGED_DEADLINE) {
                 continue;
             }
             changes.add_change(
                 key.encode_key(),
                 stored.map(|stored| self.tenant.derive_value(stored.value)),
-                stored.and_then(|stored| self.get_expiry_ms(stored)),
+                stored.and_then(|stored| self.get_expiry_ms(&stored)),
                 previous.is_some_and(|previous| self.is_live(&previous, time_ms)),
             );
         }

@@ -9,11 +9,13 @@ use kuroshio_proto::{Entry, Outcome, RankResult, RejectionReason};
 use smallvec::SmallVec;
 
 use super::Findings;
+use super::final_state::{FinalSample, get_page_end};
 use super::model::{ExpectedChanges, Model, Stamp};
 use crate::digest::{ScanAnswer, digest_changes, digest_outcome, digest_page, digest_read};
 use crate::history::{Record, RecordKind, get_unix_time};
 use crate::keys::{KeyCode, KeySpace};
 use crate::plan::{DatabaseIndex, Plan, TenantPlan, Transaction, TransactionId};
+use crate::run::RunContext;
 use crate::workload::ReadStep;
 
 /// What the cluster returned for a database after the run.
@@ -36,8 +38,12 @@ struct Replay<'a> {
     /// The commit time of the current sequence number. Initially it is the local time, which only serves to
     /// restore the high bits of the first commit time.
     time_ms: u64,
+    has_commit_time: bool,
     /// The current sequence number.
     sequence: u32,
+    /// The sequence number before the run.
+    base_sequence: u32,
+    final_sample: Option<&'a FinalSample>,
     /// The limit of a bundle's [TTL delay](super::ttl_delays).
     max_clock_skew_ms: u64,
 }
@@ -52,16 +58,18 @@ struct ReadAnswer {
 
 /// Checks the `records` of `database`, which are sorted by sequence number and kind.
 pub fn replay_database(
-    plan: &Plan,
+    context: &RunContext,
     database: DatabaseIndex,
     records: &[Record],
     evidence: Evidence,
-    max_clock_skew_ms: u64,
+    final_sample: Option<&FinalSample>,
     findings: &mut Findings,
 ) {
+    let (plan, base_sequence) = (&*context.plan, context.get_base_sequence(database));
     let has_unresolved_bundle = records.iter().any(|record| record.kind == RecordKind::Unresolved);
     findings.incomplete_database_count += u64::from(has_unresolved_bundle || evidence.is_incomplete);
-    let final_page = records.iter().find(|record| record.kind == RecordKind::FinalPage);
+    let final_page =
+        records.iter().find(|record| matches!(record.kind, RecordKind::FinalPage | RecordKind::FinalKeys));
     let tenant = plan.get_tenant(database);
     let mut replay = Replay {
         plan,
@@ -75,13 +83,22 @@ pub fn replay_database(
         ),
         read_versions: HashMap::default(),
         time_ms: get_unix_time().as_millis() as u64,
-        sequence: 0,
-        max_clock_skew_ms,
+        has_commit_time: false,
+        sequence: base_sequence,
+        base_sequence,
+        final_sample,
+        max_clock_skew_ms: context.max_clock_skew_ms,
     };
     for group in records.chunk_by(|left, right| left.sequence == right.sequence) {
         let first = &group[0];
+        if first.sequence < base_sequence {
+            for record in group.iter().filter(|record| record.kind != RecordKind::Unresolved) {
+                replay.record_check(false, || format!("{record:?} is ordered before the end of the preload"));
+            }
+            continue;
+        }
         let is_after_gap = first.sequence > replay.sequence.saturating_add(1);
-        if has_unresolved_bundle && first.sequence > 0 && (is_after_gap || !first.is_outcome()) {
+        if has_unresolved_bundle && first.sequence > base_sequence && (is_after_gap || !first.is_outcome()) {
             // The unresolved bundle may have taken the missing number, so the state is unknown from here on.
             return;
         }
@@ -157,14 +174,13 @@ impl<'a> Replay<'a> {
                 self.report_violation(|| format!("{first:?} and {record:?} have different commit times"));
             }
             match record.kind {
-                _ if record.is_outcome() && (index > 0 || record.sequence == 0) => {
-                    self.record_check(false, || {
+                _ if record.is_outcome() && (index > 0 || record.sequence == self.base_sequence) => self
+                    .record_check(false, || {
                         format!(
                             "{} has a sequence number that was already taken",
                             TransactionId(record.subject)
                         )
-                    })
-                }
+                    }),
                 RecordKind::Committed | RecordKind::Rejected | RecordKind::Cancelled => {
                     self.check_outcome(record)
                 }
@@ -172,20 +188,20 @@ impl<'a> Replay<'a> {
                 RecordKind::FeedEvent => self.check_feed_event(record, first),
                 RecordKind::Read => self.check_read(record),
                 RecordKind::FinalPage => self.check_final_page(record),
+                RecordKind::FinalKeys => self.check_final_keys(record),
                 RecordKind::Removal | RecordKind::Unresolved => {}
             }
         }
     }
 
     fn advance_time(&mut self, record: &Record) {
-        let is_first_sequence = self.sequence == 0;
         self.sequence = record.sequence;
         if record.sequence == 0 {
             // An empty database has no commit time.
             return;
         }
         let elapsed_ms = record.time_ms.wrapping_sub(self.time_ms as u32) as i32;
-        if elapsed_ms < 0 && !is_first_sequence {
+        if std::mem::replace(&mut self.has_commit_time, true) && elapsed_ms < 0 {
             self.report_violation(|| {
                 format!("the commit time decreases by {} ms", elapsed_ms.unsigned_abs())
             });
@@ -194,14 +210,14 @@ impl<'a> Replay<'a> {
     }
 
     fn check_outcome(&mut self, record: &Record) {
-        let (id, time_ms) = (TransactionId(record.subject), self.time_ms);
+        let (id, time_ms, base_sequence) = (TransactionId(record.subject), self.time_ms, self.base_sequence);
         let stamp = Stamp { sequence: record.sequence, term: record.detail, time_ms, confirmed_ms: time_ms };
         let expected = if record.kind == RecordKind::Cancelled {
             Outcome::NotCommitted(stamp.build_rejection(RejectionReason::Cancelled, None))
         } else if let Some(bundle_index) = id.get_preload_index() {
             self.model.apply_preload(bundle_index, stamp)
         } else {
-            let transaction = self.tenant.derive_transaction(id);
+            let transaction = self.tenant.derive_transaction(self.database, id);
             let read_versions =
                 if transaction.program.has_separate_read() { self.read_versions.remove(&id) } else { None };
             if transaction.program.has_separate_read() && read_versions.is_none() {
@@ -212,7 +228,7 @@ impl<'a> Replay<'a> {
                 let mut stamp = stamp;
                 loop {
                     let outcome = model.apply_bundle(&transaction, id, &read_versions, stamp);
-                    if digest_outcome(&outcome) == record.digest {
+                    if digest_outcome(&outcome, base_sequence) == record.digest {
                         return (true, outcome);
                     }
                     model.revert_bundle();
@@ -229,7 +245,7 @@ impl<'a> Replay<'a> {
             self.model.revert_bundle();
         }
         self.model.finish_bundle();
-        self.record_check(digest_outcome(&expected) == record.digest, || {
+        self.record_check(digest_outcome(&expected, base_sequence) == record.digest, || {
             format!("the outcome of {id} ({:?}) differs from the model's {expected:?}", record.kind)
         });
     }
@@ -264,13 +280,13 @@ impl<'a> Replay<'a> {
 
     fn check_read(&mut self, record: &Record) {
         let id = TransactionId(record.subject);
-        let transaction = self.tenant.derive_transaction(id);
-        let time_ms = self.time_ms;
+        let transaction = self.tenant.derive_transaction(self.database, id);
+        let (time_ms, base_sequence) = (self.time_ms, self.base_sequence);
         let (is_correct, expected) = self.find_answer(|model| {
             let answer = read_model(model, &transaction, time_ms);
             let scans =
                 answer.scans.iter().map(|(entries, has_more)| ScanAnswer { entries, has_more: *has_more });
-            (digest_read(&answer.entries, scans, &answer.ranks) == record.digest, answer)
+            (digest_read(&answer.entries, scans, &answer.ranks, base_sequence) == record.digest, answer)
         });
         self.record_check(is_correct, || format!("the read of {id} differs from the model's {expected:?}"));
         if transaction.program.has_commit() && transaction.program.has_separate_read() {
@@ -281,14 +297,30 @@ impl<'a> Replay<'a> {
     }
 
     fn check_final_page(&mut self, record: &Record) {
-        let range = KeyCode(record.subject)..KeySpace::Values.get_end_code();
-        let time_ms = self.time_ms;
+        let range = KeyCode(record.subject)..get_page_end(KeyCode(record.subject), self.final_sample);
+        let (time_ms, base_sequence) = (self.time_ms, self.base_sequence);
         let (is_correct, page) = self.find_answer(|model| {
             let (entries, has_more) = model.scan_range(range.clone(), record.detail.into(), time_ms);
-            (digest_page(&ScanAnswer { entries: &entries, has_more }) == record.digest, (entries, has_more))
+            (
+                digest_page(&ScanAnswer { entries: &entries, has_more }, base_sequence) == record.digest,
+                (entries, has_more),
+            )
         });
         self.record_check(is_correct, || {
             format!("{} entries of the final state differ from the model's {page:?}", record.detail)
+        });
+    }
+
+    fn check_final_keys(&mut self, record: &Record) {
+        let written_keys = &self.final_sample.expect("only a sample has written keys").written.keys;
+        let keys = &written_keys[record.subject as usize..][..record.detail.into()];
+        let (time_ms, base_sequence) = (self.time_ms, self.base_sequence);
+        let (is_correct, entries) = self.find_answer(|model| {
+            let entries = Vec::from_iter(keys.iter().map(|&key| model.get_entry(key, time_ms)));
+            (digest_read(&entries, std::iter::empty(), &[], base_sequence) == record.digest, entries)
+        });
+        self.record_check(is_correct, || {
+            format!("{} written keys of the final state differ from the model's {entries:?}", record.detail)
         });
     }
 }

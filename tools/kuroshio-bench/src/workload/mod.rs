@@ -59,6 +59,12 @@ pub struct Tenant {
     #[serde(deserialize_with = "deserialize_integer")]
     pub key_count: u32,
     pub key_zipf: f64,
+    /// The database of size rank `r`, from 1, has `ceil(key_count / r^size_zipf)` keys.
+    #[serde(default)]
+    pub size_zipf: f64,
+    /// The share of the databases whose size rank is their initial popularity rank.
+    #[serde(default = "get_default_factor")]
+    pub size_correlation: f64,
     #[serde(deserialize_with = "deserialize_bounds")]
     pub value_bytes: [u32; 2],
     /// The factor by which Zstandard compresses the values.
@@ -235,6 +241,8 @@ impl Tenant {
         validate_range("remote_fraction", self.remote_fraction, 0.0..=1.0)?;
         validate_range("key_count", self.key_count, 1..=u32::MAX)?;
         validate_range("key_zipf", self.key_zipf, 0.0..=MAX_ZIPF_EXPONENT)?;
+        validate_range("size_zipf", self.size_zipf, 0.0..=MAX_ZIPF_EXPONENT)?;
+        validate_range("size_correlation", self.size_correlation, 0.0..=1.0)?;
         let [min_bytes, max_bytes] = self.value_bytes;
         validate_range("value_bytes[0]", min_bytes, 0..=MAX_VALUE_BYTES as u32)?;
         validate_range("value_bytes[1]", max_bytes, min_bytes..=MAX_VALUE_BYTES as u32)?;
