@@ -13,7 +13,7 @@ use kuroshio_state::work::WorkMeter;
 use kuroshio_storage::{StateStore, StoreSnapshot};
 
 use crate::backup_leases::BackupLeases;
-use crate::database::{ProgressClock, PurgeSchedule};
+use crate::database::{FetchOwner, ProgressClock, PurgeSchedule};
 use crate::disk_share::DiskShare;
 use crate::gate::{Gate, Waiter};
 use crate::job::{PipelineJob, Task};
@@ -71,7 +71,9 @@ pub(crate) struct Context {
     pub unfinished_job_count: usize,
     pub move_assignments: Vec<MoveAssignment>,
     pub checkpoint_assignments: Vec<CheckpointAssignment>,
+    /// The fetches that the host has yet to take, and the owners of all unfinished ones.
     pub base_fetches: Vec<BaseFetch>,
+    pub fetch_owners: foldhash::HashMap<u64, FetchOwner>,
     pub routes: RouteConfirmations,
     /// The databases in which a move, a read, evaluation or expiry continues only after their batches are applied.
     pub databases_awaiting_apply: BTreeSet<DatabaseId>,

@@ -8,10 +8,11 @@ use std::ops::ControlFlow;
 
 use indexmap::IndexMap;
 use kuroshio_proto::{Key, KeyRange};
-use kuroshio_state::format::layout::{ScanAllowance, StoreView};
+use kuroshio_state::format::layout::{ScanAllowance, Section, StoreView};
 use kuroshio_state::format::purge::PurgeSet;
 use kuroshio_state::format::row::Row;
 use kuroshio_state::format::row_bounds::RowBounds;
+use kuroshio_state::partitioned_snapshot::PartitionedSnapshot;
 use kuroshio_state::read::ROWS_PER_READ;
 use kuroshio_storage::{Direction, ReadError};
 
@@ -97,6 +98,43 @@ impl Fetch {
         fetches
     }
 
+    /// Returns a fetch of `keys` that omits large values once it has `max_bytes` of them.
+    pub fn from_keys(keys: Vec<(Key, bool)>, max_bytes: usize) -> Self {
+        Self { keys, options: FetchOptions { max_bytes, ..FetchOptions::default() }, ..Self::default() }
+    }
+
+    pub fn into_key_rows(self) -> Vec<(Key, Option<Row>)> {
+        self.keys.into_iter().map(|(key, _)| key).zip(self.key_rows).collect()
+    }
+
+    pub fn is_required(&self) -> bool {
+        self.options.is_required
+    }
+
+    /// Makes `snapshot`, which `view` reads, request the remaining keys and the first rows of the remaining ranges.
+    pub fn request_base_records(
+        &self,
+        snapshot: &PartitionedSnapshot,
+        view: StoreView<'_>,
+    ) -> Result<(), ReadError> {
+        view.request_records(
+            Section::Rows,
+            self.keys[self.key_rows.len()..].iter().map(|(key, _)| &key[..]),
+        )?;
+        let allowance = ScanAllowance::new(self.options.time_ms, &self.purges, 1);
+        // A range that has rows already has requested its next page.
+        let started_count = self.range_rows.len() + usize::from(!self.partial_range.rows.is_empty());
+        self.ranges[started_count..].iter().try_for_each(|RangeAccess { range, row_count, .. }| {
+            snapshot.request_rows(
+                view,
+                range,
+                Direction::Forward,
+                &allowance,
+                READ_AHEAD_ROW_COUNT.max(*row_count) + 1,
+            )
+        })
+    }
+
     /// Estimates the cost in point reads.
     pub fn count_reads(&self) -> usize {
         self.keys.len() + self.ranges.iter().map(count_range_reads).sum::<usize>()
@@ -132,7 +170,7 @@ impl Fetch {
         sizes.map(|size_bytes| size_bytes.min(self.options.max_bytes)).sum()
     }
 
-    /// Continues after the last completed row, if an earlier call failed with `NotCached`.
+    /// Continues after the last completed row, if an earlier call failed with `NotCached` or `NeedsBase`.
     pub fn read_rows(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
         let FetchOptions { is_required, max_bytes, time_ms, .. } = self.options;
         for (key, needs_value) in &self.keys[self.key_rows.len()..] {

@@ -13,9 +13,9 @@ use crate::database::token_fences::ShardFences;
 use bytes::Bytes;
 use kuroshio_admission::{Reservation, ShareCharge, TokenCharge};
 use kuroshio_proto::{
-    Authentication, BackupPass, ChangesRequest, DatabaseId, FeedPosition, FencedRoute, Forwarding, NodeId,
-    OrderedSlab, ReadRequest, ReplyAddress, RequestId, Response, SecretId, ShardId, ShardReply, Shortage,
-    StateEvidence, Unknown, UnknownReason,
+    Authentication, BackupPass, ChangesRequest, CheckpointStep, DatabaseId, FeedPosition, FencedRoute,
+    Forwarding, NodeId, OrderedSlab, ReadRequest, ReplyAddress, RequestId, Response, SecretId, ShardId,
+    ShardReply, Shortage, StateEvidence, Unknown, UnknownReason,
 };
 use kuroshio_state::format::descriptor::Header;
 use kuroshio_state::result_meter::encode_result;
@@ -79,6 +79,8 @@ pub(crate) enum QueryKind {
         known_checksum: u64,
         has_fences: bool,
     },
+    /// `None` once the step is performed.
+    Checkpoint(Option<Box<CheckpointStep>>),
     /// A reply that is already decided, and needs only the barrier.
     Decided(Bytes),
     /// The same for a step of a move, which is never forwarded.

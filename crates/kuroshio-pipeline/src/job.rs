@@ -6,19 +6,23 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kuroshio_admission::Reservation;
 use kuroshio_proto::{
-    DatabaseId, FenceSet, Flow, Key, MoveStatus, ReadRequest, RequestClass, RequestId, Response,
+    CheckpointStep, DatabaseId, FenceSet, Flow, Key, MoveStatus, ReadRequest, RequestClass, RequestId,
+    Response,
 };
+use kuroshio_state::buffer_export::answer_checkpoint_step;
 use kuroshio_state::export::ChunkRead;
-use kuroshio_state::feed::FeedRead;
+use kuroshio_state::feed::{FeedRead, Selection};
 use kuroshio_state::format::descriptor::Descriptor;
 use kuroshio_state::format::erasure::ErasureFilter;
-use kuroshio_state::format::layout::{KeySpace, StoreView, convert_blocking_error};
+use kuroshio_state::format::layout::{KeySpace, Section, StoreView, convert_blocking_error};
 use kuroshio_state::format::request_record::{RecordLookup, UnreservedOutcome, find_records};
-use kuroshio_state::read::{CapturedRead, ReadOutput};
+use kuroshio_state::partitioned_snapshot::PartitionedSnapshot;
+use kuroshio_state::read::{CapturedRead, LoadTicket, ReadOutput};
 use kuroshio_state::result_meter::encode_result;
 use kuroshio_state::state_reader::build_prefetch;
 use kuroshio_storage::{Prefetch, ReadError, ReadMode, StorageError, StoreSnapshot};
 
+use crate::database::Preload;
 use crate::database::token_fences::load_fences;
 use crate::fetch::Fetch;
 use crate::gate::Query;
@@ -44,6 +48,7 @@ pub(crate) enum Task {
         batch_number: u64,
         fetch: Fetch,
     },
+    Preload(Box<Preload>),
     DecodeUpload {
         chunks: Vec<Bytes>,
         sequence: u64,
@@ -84,6 +89,14 @@ pub(crate) enum Task {
         term: u64,
         reply: Bytes,
     },
+    /// Answers `ReadBuffer` with a page, and any other step with the status at the quorum time `now_ms`.
+    ReadCheckpoint {
+        query: Query,
+        step: Box<CheckpointStep>,
+        term: u64,
+        now_ms: u64,
+        reply: Bytes,
+    },
     ScanForMaintenance(Box<MaintenanceScan>),
     ScanSchedule(ScheduleScan),
 }
@@ -105,6 +118,59 @@ impl Task {
         }
     }
 
+    /// Returns whether the task reads the sections that a large database keeps in buffers and partitions, as one state.
+    pub fn reads_partitioned_sections(&self) -> bool {
+        match self {
+            Self::FindRequests { ids, .. } => ids.iter().any(|id| id.get_time_ms().is_none()),
+            Self::ReadFeed { read, .. } => matches!(read.selection, Selection::Export(_)),
+            Self::Fetch { .. }
+            | Self::Preload(_)
+            | Self::Read { .. }
+            | Self::ReadGroup(_)
+            | Self::Lookup { .. }
+            | Self::ScanForMaintenance(_) => true,
+            Self::LoadDescriptor(..)
+            | Self::LoadSlice(_)
+            | Self::DecodeUpload { .. }
+            | Self::EncodeEntry { .. }
+            | Self::FreeValues(_)
+            | Self::ReadChunk { .. }
+            | Self::ReadCheckpoint { .. }
+            | Self::ScanSchedule(_) => false,
+        }
+    }
+
+    /// Performs one attempt. With `access`, `view` must read its snapshot. After `ReadError::NeedsBase`, that snapshot has
+    /// then requested all records that the task is known to need, so that they take one round.
+    pub fn attempt_task(
+        &mut self,
+        access: Option<&BaseAccess>,
+        view: StoreView<'_>,
+    ) -> Result<(), ReadError> {
+        let Some(BaseAccess { snapshot, .. }) = access else { return self.execute_task(view) };
+        // The scan consumes its input, so the next attempt starts from a copy.
+        let original_scan = if let Self::ScanForMaintenance(scan) = self { Some(scan.clone()) } else { None };
+        let result = self.execute_task(view);
+        if result != Err(ReadError::NeedsBase) {
+            return result;
+        }
+        match self {
+            Self::Fetch { fetch, .. } => fetch.request_base_records(snapshot, view)?,
+            Self::Preload(preload) => preload.fetch.request_base_records(snapshot, view)?,
+            Self::Read { request, read, .. } => read.request_base_records(request, snapshot, view)?,
+            Self::ReadFeed { read, .. } => read.request_base_records(view)?,
+            Self::FindRequests { ids, .. } => {
+                let texts = ids.iter().filter_map(|id| {
+                    if let RequestId::Permanent(text) = id { Some(text.as_bytes()) } else { None }
+                });
+                view.request_records(Section::PermanentRequests, texts)?;
+            }
+            Self::ScanForMaintenance(scan) => *scan = original_scan.expect("the scan was copied"),
+            _ => {}
+        }
+        result
+    }
+
     /// Returns the size of the result that a read has built so far.
     pub fn measure_result(&self) -> usize {
         match self {
@@ -114,8 +180,8 @@ impl Task {
         }
     }
 
-    /// A task that was tried inline may be executed again after `ReadError::NotCached`.
-    pub fn execute_task(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
+    /// A task that was tried inline may be executed again after `ReadError::NotCached`, and any task after `NeedsBase`.
+    fn execute_task(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
         match self {
             Self::LoadDescriptor(descriptor, fences) => {
                 *descriptor = Descriptor::load_record(view)?;
@@ -128,6 +194,7 @@ impl Task {
                 *records = find_records(view, ids, reservations, filter)?
             }
             Self::Fetch { fetch, .. } => fetch.read_rows(view)?,
+            Self::Preload(preload) => preload.fetch.read_rows(view)?,
             Self::DecodeUpload { chunks, sequence, record } => {
                 *record = decode_chunks(std::mem::take(chunks), *sequence)
             }
@@ -162,6 +229,9 @@ impl Task {
                 };
                 *reply = encode_result(&Ok(Response::Move(Box::new(status))));
             }
+            Self::ReadCheckpoint { step, term, now_ms, reply, .. } => {
+                *reply = encode_result(&answer_checkpoint_step(view, step, *term, *now_ms)?)
+            }
             Self::ScanForMaintenance(scan) => scan.scan_records(view)?,
             Self::ScanSchedule(scan) => scan.scan_descriptors(view)?,
         }
@@ -169,12 +239,30 @@ impl Task {
     }
 }
 
+/// What a task of a database with partitions keeps between its attempts.
+pub(crate) struct BaseAccess {
+    pub snapshot: Arc<PartitionedSnapshot>,
+    /// It is as old as `snapshot`.
+    pub ticket: LoadTicket,
+    /// Whether the event loop may attempt the task.
+    pub is_small: bool,
+}
+
+/// How a task continues that has no result after its job.
+pub(crate) enum Continuation {
+    /// A read has further slices on this snapshot.
+    Slice(Arc<dyn StoreSnapshot>, Option<BaseAccess>),
+    /// The task needs records of partitions.
+    Fetch(BaseAccess),
+}
+
 /// Blocking or CPU-heavy work. Pass its result to the pipeline that created it, or drop both.
 pub struct PipelineJob {
     key_space: KeySpace,
-    /// It is `prefetch`, if there is one.
+    /// It is `prefetch` or the snapshot of `access`, if there is one.
     snapshot: Arc<dyn StoreSnapshot>,
     prefetch: Option<Arc<Prefetch>>,
+    access: Option<BaseAccess>,
     pub(crate) task: Box<Task>,
 }
 
@@ -182,7 +270,17 @@ impl PipelineJob {
     pub(crate) fn new(key_space: KeySpace, snapshot: Arc<dyn StoreSnapshot>, task: Task) -> Self {
         let prefetch = build_prefetch(key_space.shard, &snapshot, key_space.database, task.list_point_keys());
         let snapshot = prefetch.clone().map_or(snapshot, |prefetch| prefetch);
-        Self { key_space, snapshot, prefetch, task: Box::new(task) }
+        Self { key_space, snapshot, prefetch, access: None, task: Box::new(task) }
+    }
+
+    pub(crate) fn new_partitioned(key_space: KeySpace, access: BaseAccess, task: Task) -> Self {
+        Self {
+            key_space,
+            snapshot: access.snapshot.clone(),
+            prefetch: None,
+            access: Some(access),
+            task: Box::new(task),
+        }
     }
 
     /// Returns the lookups after which the job is short. The host may perform any part of them beforehand.
@@ -193,7 +291,7 @@ impl PipelineJob {
     /// Returns the flow whose requests wait for the job, if they are those of one tenant. All reads count as strong ones.
     pub fn get_flow(&self) -> Option<Flow> {
         let class = match *self.task {
-            Task::FindRequests { .. } | Task::Fetch { .. } | Task::DecodeUpload { .. } => {
+            Task::FindRequests { .. } | Task::Fetch { .. } | Task::Preload(_) | Task::DecodeUpload { .. } => {
                 RequestClass::Commit
             }
             Task::Read { .. } | Task::ReadGroup(_) | Task::Lookup { .. } => RequestClass::Read,
@@ -215,6 +313,7 @@ impl PipelineJob {
             | Task::DecodeUpload { .. }
             | Task::LoadSlice(_)
             | Task::ScanForMaintenance(_)
+            | Task::ReadCheckpoint { .. }
             | Task::ReadChunk { .. } => true,
             _ => false,
         }
@@ -224,12 +323,17 @@ impl PipelineJob {
     pub fn perform_work(mut self) -> PipelineJobResult {
         let view =
             StoreView { snapshot: &*self.snapshot, key_space: self.key_space, mode: ReadMode::Blocking };
-        let task = self.task.execute_task(view).map(|()| self.task).map_err(convert_blocking_error);
-        let is_suspended = matches!(task.as_deref(), Ok(Task::Read { read, .. }) if read.is_suspended());
+        let (result, continuation) = match (self.task.attempt_task(self.access.as_ref(), view), self.access) {
+            (Err(ReadError::NeedsBase), Some(access)) => (Ok(()), Some(Continuation::Fetch(access))),
+            (Ok(()), access) if matches!(&*self.task, Task::Read { read, .. } if read.is_suspended()) => {
+                (Ok(()), Some(Continuation::Slice(self.snapshot, access)))
+            }
+            (result, _) => (result.map_err(convert_blocking_error), None),
+        };
         PipelineJobResult {
             database: self.key_space.database,
-            task,
-            snapshot: is_suspended.then_some(self.snapshot),
+            task: result.map(|()| self.task),
+            continuation,
         }
     }
 }
@@ -238,8 +342,7 @@ impl PipelineJob {
 pub struct PipelineJobResult {
     pub(crate) database: DatabaseId,
     pub(crate) task: Result<Box<Task>, StorageError>,
-    /// The snapshot of a read that has further slices.
-    pub(crate) snapshot: Option<Arc<dyn StoreSnapshot>>,
+    pub(crate) continuation: Option<Continuation>,
 }
 
 impl std::fmt::Debug for PipelineJob {

@@ -48,6 +48,7 @@ pub(crate) fn compute_expiry_delay_ms(ttl_ms: u64) -> u64 {
 }
 
 /// The result of a maintenance scan.
+#[derive(Clone)]
 pub(crate) struct TrimPlan {
     /// The plan is void if the database's revision or `loss_count` changes.
     pub revision: u64,
@@ -72,11 +73,20 @@ impl TrimPlan {
     /// Updates `contents`. `later` holds the lower bounds of what the plan's snapshot may lack.
     pub fn update_contents(&self, contents: &mut Contents, later: &Floors) {
         let planned = &self.contents;
+        let count_ranges = |contents: &Contents| {
+            (contents.purges.count_unfinished_purges(), contents.erasure_queue.erasures.len())
+        };
+        let (purge_count, erasure_count) = count_ranges(contents);
         self.purge_progress.iter().for_each(|(id, progress)| contents.purges.record_progress(*id, progress));
         if let Some(sweep) = &self.sweep {
             contents.erasure_queue.record_progress(sweep);
             contents.size_bytes = contents.size_bytes.strict_sub(self.erased_bytes);
             contents.excess_growth_bytes = contents.excess_growth_bytes.saturating_sub(self.erased_bytes);
+        }
+        let (remaining_purge_count, remaining_erasure_count) = count_ranges(contents);
+        if let Some(buffers) = &mut contents.buffers {
+            buffers.active.purge_count += (purge_count - remaining_purge_count) as u64;
+            buffers.active.erasure_count += (erasure_count - remaining_erasure_count) as u64;
         }
         contents.feed_bytes -= self.trimmed_feed_bytes;
         contents.set_trimmed_position(planned.get_trimmed_position());
@@ -107,12 +117,14 @@ impl Floors {
 }
 
 /// The part of a deleted range whose overdue keys may be removed although expiry is paused. The deletion skips them.
+#[derive(Clone)]
 pub(crate) struct ExpiryGrant {
     pub range: KeyRange,
     pub remaining_key_count: usize,
 }
 
 /// Finds what is due at `time_ms`, in a snapshot at or after the `applied` descriptor.
+#[derive(Clone)]
 pub(crate) struct MaintenanceScan {
     applied: Descriptor,
     pub time_ms: u64,
@@ -340,8 +352,8 @@ impl ScheduleScan {
             let descriptor = Descriptor::decode_record(record)?;
             self.loads.push(descriptor.get_load(database, DatabaseUsage::default()));
             self.early_trims.extend(EarlyTrim::from_descriptor(&descriptor).map(|trim| (database, trim)));
-            // Loading a moving database assigns its move to the new leader.
-            let time_ms = if descriptor.header.is_moving() {
+            // Loading a database assigns its move or its checkpoint to the new leader, and schedules its freeze.
+            let time_ms = if descriptor.header.is_moving() || descriptor.contents.buffers.is_some() {
                 Some(0)
             } else {
                 descriptor.get_maintenance_time_ms(database, 0, 0)

@@ -17,6 +17,10 @@ pub struct PipelineMetrics {
     pub id_lookup_count: u64,
     /// Counter: keys that evaluation read from the store.
     pub fetched_key_count: u64,
+    /// Counter: reads of partitions.
+    pub base_fetch_count: u64,
+    /// Counter: tasks that ended because a partition was unavailable.
+    pub failed_task_count: u64,
     /// Counter: rows in memory, live or not, that range operations and range reads visited on the event loop.
     pub scanned_row_count: u64,
     /// Counter: the estimated work of the turns on the event loop.
@@ -63,6 +67,8 @@ impl PipelineMetrics {
             refused_count: self.refused_count + earlier.refused_count,
             id_lookup_count: self.id_lookup_count + earlier.id_lookup_count,
             fetched_key_count: self.fetched_key_count + earlier.fetched_key_count,
+            base_fetch_count: self.base_fetch_count + earlier.base_fetch_count,
+            failed_task_count: self.failed_task_count + earlier.failed_task_count,
             scanned_row_count: self.scanned_row_count + earlier.scanned_row_count,
             work_ns: self.work_ns + earlier.work_ns,
             batch_count: self.batch_count + earlier.batch_count,

@@ -157,7 +157,7 @@ impl UnappliedRows for Overlay {
     }
 
     fn cache_loaded_rows(&mut self, ticket: LoadTicket, rows: Vec<(Key, Option<Row>)>) {
-        if ticket.reset_count == self.reset_count && self.max_evicted_sequence <= ticket.evictable_sequence {
+        if self.is_load_current(ticket) {
             for (key, row) in rows {
                 self.insert_fetched_row(&key, row, 0);
             }
@@ -296,6 +296,11 @@ impl Overlay {
             }
         }
         self.insert_fetched_row(&entry.key, Some(entry.into()), 0);
+    }
+
+    /// Returns whether every version that is newer than the snapshot of the load with `ticket` is still in memory.
+    pub fn is_load_current(&self, ticket: LoadTicket) -> bool {
+        ticket.reset_count == self.reset_count && self.max_evicted_sequence <= ticket.evictable_sequence
     }
 
     /// Empties the overlay, because the store's rows were replaced.

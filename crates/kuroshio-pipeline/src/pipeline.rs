@@ -113,6 +113,7 @@ impl Pipeline {
             move_assignments: Vec::new(),
             checkpoint_assignments: Vec::new(),
             base_fetches: Vec::new(),
+            fetch_owners: Default::default(),
             routes: Default::default(),
             databases_awaiting_apply: BTreeSet::new(),
             memory_waiters: MemoryWaiters::new(Waker::noop().clone()),
@@ -247,6 +248,10 @@ impl Pipeline {
     /// Runs timers, cuts batches and performs a bounded amount of work whose data is cached. It never blocks.
     pub fn advance_stages(&mut self, now: Now) -> Result<(), StorageError> {
         self.context.now = now;
+        assert!(
+            self.context.snapshot.is_none(),
+            "a snapshot from between two turns may precede the applied state"
+        );
         self.context.progress_clock.start_turn(now.monotonic_us);
         self.context.disk.update_credit();
         self.run_timers();
@@ -307,7 +312,7 @@ impl Pipeline {
             Task::FreeValues(_) => {}
             task => {
                 let (database, context) = self.wake_database(result.database);
-                database.handle_job_result(task, result.snapshot, context)?;
+                database.handle_job_result(task, result.continuation, context)?;
             }
         }
         Ok(())
@@ -405,8 +410,12 @@ impl Pipeline {
     }
 
     /// Accepts the result of this pipeline's fetch `id`.
-    pub fn handle_base_result(&mut self, now: Now, _id: u64, _result: BaseResult) {
+    pub fn handle_base_result(&mut self, now: Now, id: u64, result: BaseResult) {
         self.context.now = now;
+        let owner =
+            self.context.fetch_owners.remove(&id).unwrap_or_else(|| panic!("fetch {id} is not unfinished"));
+        let (database, context) = self.wake_database(owner.database);
+        database.handle_base_result(owner, result, context);
     }
 
     /// Returns the databases that wait for [`Self::confirm_routes`], because the shard has lost commits.

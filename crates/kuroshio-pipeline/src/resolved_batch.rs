@@ -12,7 +12,10 @@ use kuroshio_proto::{
     Bundle, BundleHash, OperationResult, Outcome, RequestId, Response, Versionstamp, codec,
     prefetch_later_element,
 };
-use kuroshio_state::format::entry::{append_put_header, append_write, measure_put};
+use kuroshio_state::format::buffers::Slot;
+use kuroshio_state::format::entry::{
+    SLOT_SELECTION_BYTES, append_put_header, append_slot_selection, append_write, iter_writes, measure_put,
+};
 use kuroshio_state::format::feed_record::{
     PseudoChange, append_event, append_feed_header, measure_event, measure_feed_header,
 };
@@ -74,6 +77,8 @@ pub(crate) struct ResolvedBatch {
     pub other_writes: Vec<u8>,
     /// Held so that the thread that encodes the batch frees them.
     pub finished_bundles: Vec<StampedWork>,
+    /// The buffer that takes the writes, if the database has partitions.
+    slot: Option<Slot>,
     events: Vec<Event>,
     /// The outcomes of the requests. Measuring an outcome costs as much as encoding it.
     replies: Vec<u8>,
@@ -108,6 +113,7 @@ impl ResolvedBatch {
             next_pseudo_change_count: 0,
             other_writes: Vec::new(),
             finished_bundles: Vec::new(),
+            slot: None,
             events: Vec::with_capacity(bundle_count),
             replies: Vec::with_capacity(32 * bundle_count),
             event_bytes: 0,
@@ -213,6 +219,19 @@ impl ResolvedBatch {
         self.buckets.iter().map(|(_, value_bytes)| (RECORD_OVERHEAD_BYTES + value_bytes) as u64).sum()
     }
 
+    /// Directs the writes to the buffer in `slot`, and returns about the size that they add to it.
+    pub fn select_slot(&mut self, slot: Slot) -> u64 {
+        self.slot = Some(slot);
+        let other_sizes = iter_writes(&self.other_writes)
+            .map(|write| write.expect("the pipeline has encoded the writes"))
+            .filter(|(section, ..)| {
+                *section == Section::DeadlineRemoval || Section::PARTITIONED.contains(section)
+            })
+            .map(|(_, suffix, value)| measure_put(suffix.len(), value.map_or(0, <[u8]>::len)));
+        let row_bytes = if self.row_writes.is_empty() { 0 } else { self.event_bytes };
+        (row_bytes + self.permanent_write_bytes + other_sizes.sum::<usize>()) as u64
+    }
+
     /// Returns the size of the output of [`Self::encode_writes`].
     pub fn measure_writes(&self) -> usize {
         let feed_bytes = match self.measure_feed_record() {
@@ -221,12 +240,14 @@ impl ResolvedBatch {
         };
         let timed_bytes: usize =
             self.buckets.iter().map(|bucket| measure_put(TIMED_SUFFIX_BYTES, bucket.1)).sum();
-        feed_bytes + self.permanent_write_bytes + timed_bytes + self.other_writes.len()
+        let slot_bytes = self.slot.map_or(0, |_| SLOT_SELECTION_BYTES);
+        slot_bytes + feed_bytes + self.permanent_write_bytes + timed_bytes + self.other_writes.len()
     }
 
     /// Appends the store writes of the batch to `entry`.
     pub fn encode_writes(mut self, entry: &mut Vec<u8>) -> EncodedWrites {
         let expected_end = entry.len() + self.measure_writes();
+        self.slot.inspect(|&slot| append_slot_selection(slot, entry));
         let feed_range = self.encode_feed_record(entry);
         let records = self.encode_request_records(entry);
         entry.extend_from_slice(&self.other_writes);

@@ -84,8 +84,8 @@ pub(crate) enum FinalEffect {
     SequenceGap,
     /// Ends a maintenance run. The plan is `None` if the settings changed after it was made.
     Trim(Option<Box<TrimPlan>>),
-    /// A step of a move.
-    Move(BatchKind),
+    /// A step of a move or of a checkpoint.
+    Step(BatchKind),
 }
 
 /// An output that waits for the commit of its batch, and is not the outcome of a bundle.
@@ -103,6 +103,10 @@ pub(crate) enum GatedOutput {
 /// The reason that a request takes no sequence number and leaves no record.
 pub(crate) enum Refusal {
     DatabaseNotFound,
+    /// A fetch of its rows has failed with this message.
+    UnavailablePartition(String),
+    /// The active buffer has this size, and the frozen one is not dropped yet.
+    FullBuffer(u64),
     /// A deletion waits for a backup.
     Closed,
     DiskFull {

@@ -86,8 +86,8 @@ impl PartitionMap {
     }
 }
 
-/// One step of a checkpoint. The owner's leader performs it after a read barrier. A step whose condition fails has no
-/// effect, so a delayed or repeated copy changes nothing.
+/// One step of a checkpoint. The owner's leader answers all but `ReadBuffer` after a read barrier. A step whose condition
+/// fails has no effect, so a delayed or repeated copy changes nothing.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CheckpointStep {
     /// Returns the [`CheckpointStatus`].

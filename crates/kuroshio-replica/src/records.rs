@@ -106,8 +106,5 @@ pub(crate) fn decode_record<T: DeserializeOwned>(input: Option<Bytes>) -> Result
 
 /// Converts the error of a read in `ReadMode::Blocking`.
 pub(crate) fn convert_read_error(error: ReadError) -> StorageError {
-    match error {
-        ReadError::Storage(error) => error,
-        ReadError::NotCached => unreachable!("a blocking read returned NotCached"),
-    }
+    error.into_storage_error()
 }

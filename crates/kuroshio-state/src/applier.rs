@@ -7,10 +7,11 @@
 use bumpalo::Bump;
 use bytes::Bytes;
 use foldhash::HashMap;
-use kuroshio_proto::{DatabaseId, ShardId, prefetch_memory};
+use kuroshio_proto::{DatabaseId, ShardId, codec, prefetch_memory};
 use kuroshio_storage::{ReadMode, StorageError, StoreSnapshot, Table, WriteBatch};
 
 use crate::export::build_log_suffix;
+use crate::format::buffers::{MARKER, Slot};
 use crate::format::descriptor::Descriptor;
 use crate::format::entry::{
     BatchKind, BatchRecord, DatabasePosition, RecordWrite, decode_entry, iter_writes,
@@ -66,14 +67,8 @@ impl Applier {
                 let descriptor = Descriptor::decode_record(batch.descriptor)?;
                 let view = StoreView { snapshot, key_space, mode: ReadMode::Blocking };
                 self.advance_position(view, &batch, DatabasePosition::from(&descriptor))?;
-                for section in batch.kind.iter_cleared_sections() {
-                    if section.get_table() == Table::History {
-                        history.remove_section(key_space, section);
-                        continue;
-                    }
-                    writes.remove_section(batch.database, section);
-                    let (start, end) = (key_space.build_key(section, &[]), key_space.build_end_key(section));
-                    write_batch.delete_range(section.get_table(), &start, &end);
+                if batch.kind != BatchKind::Ordinary {
+                    clear_sections(key_space, batch.kind, &mut writes, &mut history, write_batch);
                 }
                 if descriptor.header.has_move_log() {
                     let suffix = build_log_suffix(descriptor.batch_count, batch.kind == BatchKind::Deletion);
@@ -133,17 +128,52 @@ impl Applier {
     }
 }
 
+/// Empties the sections that `kind` clears. Range deletions slow the store, so each table gets only one: no other section
+/// of a tenant lies between those of one kind.
+fn clear_sections(
+    key_space: KeySpace,
+    kind: BatchKind,
+    writes: &mut WriteSet<'_>,
+    history: &mut HistoryWrites<'_>,
+    write_batch: &mut WriteBatch,
+) {
+    for table in Table::ALL {
+        let sections = kind.iter_cleared_sections().filter(|section| section.get_table() == table);
+        if table == Table::History {
+            sections.for_each(|section| history.remove_section(key_space, section));
+        } else if let Some((first, last)) = sections.clone().min().zip(sections.max()) {
+            writes.remove_sections(key_space.database, table, first..=last);
+            write_batch.delete_range(table, &key_space.build_key(first, &[]), &key_space.build_end_key(last));
+        }
+    }
+}
+
 /// Visits the encoded `writes`, and with `implies_rows` also the row writes of their feed records. Each
-/// `DeadlineRemoval` is visited as a write of `Deadlines`, whose suffix is in `arena`.
+/// `DeadlineRemoval` is visited as a write of `Deadlines`, whose suffix is in `arena`. After a `BufferSlot`, the writes of
+/// the partitioned sections are visited as those of that buffer.
 pub fn visit_writes<'a>(
     writes: &'a [u8],
     implies_rows: bool,
     arena: &'a Bump,
-    mut push_write: impl FnMut(RecordWrite<'a>),
+    mut visitor: impl FnMut(RecordWrite<'a>),
 ) -> Result<(), StorageError> {
     let (mut feed_record, mut row_keys) = (&[][..], Vec::new());
+    let mut active_slot: Option<Slot> = None;
     for write in iter_writes(writes) {
         let write = write?;
+        if let (Section::BufferSlot, suffix, _) = write {
+            let slot = codec::decode(suffix);
+            active_slot = Some(slot.map_err(|error| {
+                StorageError::UnsupportedFormat(format!("cannot decode the slot {suffix:?}: {error}"))
+            })?);
+            continue;
+        }
+        let mut push_write = |write @ (section, suffix, value): RecordWrite<'a>| match active_slot
+            .and_then(|slot| slot.map_section(section))
+        {
+            Some(stored_section) => visitor((stored_section, suffix, Some(value.unwrap_or(MARKER)))),
+            None => visitor(write),
+        };
         if let (Section::DeadlineRemoval, suffix, _) = write {
             if row_keys.is_empty() {
                 visit_row_writes(feed_record, |key, _| row_keys.push(key))?;

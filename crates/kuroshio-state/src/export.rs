@@ -115,7 +115,10 @@ impl ChunkRead {
         match section {
             Section::Feed => join_suffix(contents.feed_trimmed_sequence + 1, &[]),
             Section::TimedRequests => join_suffix(contents.request_floor_ms, &[]),
-            Section::Deadlines => join_suffix(contents.earliest_deadline_ms.unwrap_or(u64::MAX), &[]),
+            // A buffer has markers before the earliest deadline.
+            Section::Deadlines if contents.buffers.is_none() => {
+                join_suffix(contents.earliest_deadline_ms.unwrap_or(u64::MAX), &[])
+            }
             _ => StoreKey::new(),
         }
     }

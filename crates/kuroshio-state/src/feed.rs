@@ -10,7 +10,7 @@ use kuroshio_proto::limits::{FEED_PAGE_BYTES, RESERVED_FEED_PAGE_BYTES};
 use kuroshio_proto::transfer::{ERASURE_KEY, EXPORT_FEED_PREFIX};
 use kuroshio_proto::{
     Change, ChangesRequest, ChangesResponse, FeedEvent, FeedFilter, FeedPosition, HistoryId, Key, Response,
-    Unknown, UnknownReason, Value,
+    Unknown, UnknownReason, Value, Versionstamp,
 };
 use kuroshio_storage::{Direction, ReadError, ReadMode, StorageError};
 
@@ -26,6 +26,9 @@ use crate::state_reader::FeedBounds;
 const ELEMENT_OVERHEAD_BYTES: usize = 16;
 /// The size of the stored records that the event loop decodes for one page.
 const MAX_INLINE_RECORD_BYTES: usize = 64 << 10;
+
+/// The events whose request records an export fetches from partitions in one round.
+const READ_AHEAD_EVENT_COUNT: u64 = 256;
 
 /// The changes that a page includes.
 pub enum Selection {
@@ -133,7 +136,7 @@ impl FeedRead {
     }
 
     /// Returns the encoded `OperationResult`, or `None` if `after` belongs to another history. Continues after the last
-    /// event, if an earlier call failed with `NotCached`.
+    /// event, if an earlier call failed with `NotCached` or `NeedsBase`.
     pub fn read_page(&mut self, view: StoreView<'_>) -> Result<Option<Bytes>, ReadError> {
         let mut page = match self.suspended.take() {
             Some(page) => *page,
@@ -157,6 +160,32 @@ impl FeedRead {
             response.events.retain(|event| !event.changes.is_empty());
         }
         Ok(Some(page.meter.encode_response(Response::Changes(response))))
+    }
+
+    /// Makes the snapshot request the records of the string ids in the next stored events of a suspended export.
+    pub fn request_base_records(&self, view: StoreView<'_>) -> Result<(), ReadError> {
+        let (Selection::Export(export), Some(page)) = (&self.selection, &self.suspended) else {
+            return Ok(());
+        };
+        let first_sequence = self.get_next_sequence(page);
+        let sequences = first_sequence..=self.last_sequence.min(first_sequence + READ_AHEAD_EVENT_COUNT);
+        let (start, end) = (first_sequence.to_be_bytes(), (self.applied.sequence + 1).to_be_bytes());
+        let mut record_bytes = 0;
+        view.scan_section(Section::Feed, &start, Some(&end), Direction::Forward, |_, record| {
+            let mut reader = FeedRecordReader::new(record)?;
+            while let Some(Versionstamp { sequence, .. }) = reader.peek_versionstamp() {
+                if sequence > *sequences.end() || record_bytes > FEED_PAGE_BYTES {
+                    return Ok(ControlFlow::Break(()));
+                }
+                reader.read_event(|_, _| Ok(()))?;
+                let id_text = reader.request.map(|(id_text, _)| id_text);
+                let id_text =
+                    id_text.filter(|id_text| sequences.contains(&sequence) && export.may_need_base(id_text));
+                view.request_records(Section::PermanentRequests, id_text)?;
+            }
+            record_bytes += record.len();
+            Ok(ControlFlow::Continue(()))
+        })
     }
 
     pub fn encode_refusal(&self) -> Bytes {
@@ -239,8 +268,15 @@ impl FeedRead {
                 continue;
             }
             if versionstamp.sequence != next_sequence {
-                return Err(report_gap(next_sequence));
+                return Err(report_gap(next_sequence).into());
             }
+            // The lookup may fail and be repeated, so it precedes every change of the page.
+            let request_entry = match &self.selection {
+                Selection::Export(export) => (reader.peek_request()?)
+                    .map(|request| export.load_request_entry(request, versionstamp.sequence, view))
+                    .transpose()?,
+                Selection::Filter(_) => None,
+            };
             let mut changes = Vec::new();
             reader.read_event(|key, row| {
                 let change_bytes = ELEMENT_OVERHEAD_BYTES + key.len() + row.map_or(0, <[u8]>::len);
@@ -264,8 +300,7 @@ impl FeedRead {
                 let value = Some(Value::from(value.to_vec()));
                 changes.insert(0, Change { key: Key::copy_from_slice(key), value, expires_at_ms: None });
             }
-            if let (Selection::Export(export), Some(request)) = (&self.selection, reader.request) {
-                let (key, value) = export.load_request_entry(request, versionstamp.sequence, view)?;
+            if let Some((key, value)) = request_entry {
                 event_bytes += ELEMENT_OVERHEAD_BYTES + key.len() + value.get_size_bytes();
                 changes.push(Change { key, value: Some(value), expires_at_ms: None });
             }

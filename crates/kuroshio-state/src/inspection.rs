@@ -131,6 +131,7 @@ pub fn compute_database_digest(
         &header,
         &header.lineage,
         header.last_deletion,
+        contents.buffers.clone(),
         Contents { move_log_bytes: 0, ..contents },
     )));
     let mut digest = DatabaseDigest { checksum, record_checksum: 0, record_count: 0, logged_batch_count: 0 };
@@ -162,7 +163,7 @@ pub fn measure_stored_databases(shard: ShardId, snapshot: &dyn StoreSnapshot) ->
     let mut size_bytes = 0;
     let scan_result = view.scan_descriptors(|_, record| {
         let contents = Descriptor::decode_record(record)?.contents;
-        size_bytes += contents.size_bytes + contents.feed_bytes;
+        size_bytes += contents.get_local_bytes() + contents.feed_bytes;
         Ok(ControlFlow::Continue(()))
     });
     scan_result.map_err(convert_blocking_error)?;

@@ -7,6 +7,7 @@
 #![expect(missing_docs, reason = "the modules expose their fields and accessors to the pipeline alone")]
 
 mod applier;
+pub mod buffer_export;
 mod database_copy;
 pub mod encoded_entries;
 pub mod export;
@@ -18,6 +19,7 @@ pub mod inline_snapshot;
 mod inspection;
 pub mod maintenance_times;
 mod move_steps;
+pub mod partitioned_snapshot;
 pub mod read;
 pub mod request_export;
 pub mod result_meter;

@@ -10,11 +10,12 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use kuroshio_admission::ResultLimit;
-use kuroshio_proto::limits::{MAX_MUTATION_COUNT, READ_PAGE_BYTES};
+use kuroshio_proto::limits::{MAX_MUTATION_COUNT, MAX_READ_RESULT_BYTES, READ_PAGE_BYTES};
 use kuroshio_proto::rank_tree::DamagedSet;
 use kuroshio_proto::{
-    ENTRY_OVERHEAD_BYTES, Entry, FeedPosition, Key, KeyRange, RangeRead, RangeResult, RangeToken, RankRead,
-    RankResult, ReadRequest, ReadResponse, Response, Unknown, UnknownReason, Versionstamp,
+    ENTRY_OVERHEAD_BYTES, Entry, FeedPosition, Key, KeyRange, PARTITION_LOAD_ID, RangeRead, RangeResult,
+    RangeToken, RankRead, RankResult, ReadRequest, ReadResponse, Response, Unknown, UnknownReason,
+    Versionstamp,
 };
 use kuroshio_storage::{Direction, ReadError, ReadMode};
 use xxhash_rust::xxh3::xxh3_128;
@@ -22,10 +23,11 @@ use xxhash_rust::xxh3::xxh3_128;
 use self::ranks::{CapturedRanks, QueryResult, RankLoad, RankReader, estimate_read_count};
 use crate::encoded_entries::{EncodedEntries, MAX_DECODED_ENTRY_BYTES};
 use crate::format::descriptor::{Descriptor, Header};
-use crate::format::layout::{ScanAllowance, StoreView};
+use crate::format::layout::{ScanAllowance, Section, StoreView, ignore_missing_base};
 use crate::format::purge::PurgeSet;
 use crate::format::row::Row;
 use crate::inline_snapshot::MAX_INLINE_BYTES;
+use crate::partitioned_snapshot::PartitionedSnapshot;
 use crate::request_export::read_request_ids;
 use crate::result_meter::ResultMeter;
 use crate::work::{OPERATION_NS, estimate_copy_ns};
@@ -43,6 +45,9 @@ pub const ROWS_PER_READ: usize = 8;
 
 /// The loads of rows of ranked sets after which a read waits for the apply. One nearly always suffices.
 const MAX_RANK_LOAD_COUNT: usize = 6;
+
+/// The queries of ranked sets that descend through partitions in the same rounds.
+const MAX_CONCURRENT_RANK_COUNT: usize = 32;
 
 /// A digest of a set of keys and their versionstamps. It does not depend on the direction of the scan.
 #[derive(Default)]
@@ -207,6 +212,37 @@ impl CapturedRead {
         request.has_only_keys().then(|| keys.map(|(key, _)| key))
     }
 
+    /// Makes `snapshot`, which `view` reads, request the first records of every remaining part of a suspended read.
+    pub fn request_base_records(
+        &self,
+        request: &ReadRequest,
+        snapshot: &PartitionedSnapshot,
+        view: StoreView<'_>,
+    ) -> Result<(), ReadError> {
+        let Some(execution) = &self.suspended else { return Ok(()) };
+        let keys = request.keys.iter().zip(&self.key_rows).skip(execution.entries.len());
+        view.request_records(Section::Rows, keys.filter(|(_, row)| row.is_none()).map(|(key, _)| &key[..]))?;
+        let allowance = ScanAllowance::new(execution.time_ms, &self.purges, 1);
+        let (mut count, mut last_key) =
+            (execution.partial_range.count, execution.partial_range.last_key.clone());
+        for read in &request.ranges[execution.ranges.len()..] {
+            let (_, unread) = split_range(read, last_key.take());
+            let direction = if read.reverse { Direction::Reverse } else { Direction::Forward };
+            // One more row tells whether the range has a remainder.
+            let row_count = (read.limit - std::mem::take(&mut count)) as usize + 1;
+            snapshot.request_rows(view, &unread, direction, &allowance, row_count)?;
+        }
+        let rank_reader = RankReader { time_ms: execution.time_ms, purges: &self.purges };
+        let ranks = request
+            .ranks
+            .iter()
+            .skip(execution.ranks.len())
+            .filter(|_| matches!(self.ranks, CapturedRanks::Snapshot));
+        ranks
+            .take(MAX_CONCURRENT_RANK_COUNT)
+            .try_for_each(|read| ignore_missing_base(rank_reader.read_snapshot(read, view)))
+    }
+
     /// Estimates the cost in point reads. A range also passes the stored rows that its overlay replaces.
     pub fn count_reads(&self, request: &ReadRequest) -> usize {
         let range_read_count = request
@@ -251,7 +287,12 @@ impl CapturedRead {
             let reader = RankReader { time_ms: self.position.history_id.time_ms, purges: &self.purges };
             return reader.load_rows(&request.ranks, load, view).map(|()| ReadOutput::default());
         }
-        let mut meter = ResultMeter::new(&self.limit, request.compute_result_bound_bytes());
+        // The rows of a partition may exceed the limits of a tenant's.
+        let is_partition = request.is_permitted_during(Some(PARTITION_LOAD_ID));
+        let mut meter = ResultMeter::new(
+            &self.limit,
+            if is_partition { MAX_READ_RESULT_BYTES } else { request.compute_result_bound_bytes() },
+        );
         if let Some(response) = read_request_ids(request, view, self.current_time_ms)? {
             let _ =
                 response.ranges[0].entries.iter().try_for_each(|entry| meter.add_bytes(measure_entry(entry)));

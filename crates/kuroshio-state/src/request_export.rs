@@ -17,7 +17,6 @@ use kuroshio_storage::{Direction, ReadError, StorageError};
 
 use crate::format::descriptor::{Descriptor, Header};
 use crate::format::erasure::ErasureFilter;
-use crate::format::layout::convert_blocking_error;
 use crate::format::layout::{Section, StoreView};
 use crate::format::legacy_restore::parse_substitute_status;
 use crate::format::recorded_reply::decode_record_sequence;
@@ -93,6 +92,12 @@ impl FeedExport {
         self.unapplied_records.extend(records);
     }
 
+    /// Returns whether the record of `id_text` can be in a partition.
+    pub fn may_need_base(&self, id_text: &[u8]) -> bool {
+        parse_request_id(id_text)
+            .is_some_and(|id| id.get_time_ms().is_none() && !self.unapplied_records.contains_key(&id))
+    }
+
     /// Returns the pseudo entry of the event `sequence`. It has only the status if the record of a UUIDv7 was trimmed.
     /// `view` must be blocking.
     pub fn load_request_entry(
@@ -100,7 +105,7 @@ impl FeedExport {
         (id_text, is_committed): (&[u8], bool),
         sequence: u64,
         view: StoreView<'_>,
-    ) -> Result<(Key, Value), StorageError> {
+    ) -> Result<(Key, Value), ReadError> {
         let id = parse_request_id(id_text).ok_or_else(|| {
             StorageError::Corruption(format!("the request id of event {sequence} is malformed"))
         })?;
@@ -108,8 +113,7 @@ impl FeedExport {
         if record.is_none() {
             visit_records(view, &[id], |_, bundle_hash, reply| {
                 record = Some(RequestRecord { bundle_hash, reply: reply.to_vec().into() })
-            })
-            .map_err(convert_blocking_error)?;
+            })?;
         }
         let outcome = match record {
             Some(RequestRecord { bundle_hash, reply })

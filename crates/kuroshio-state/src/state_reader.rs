@@ -15,6 +15,7 @@ use crate::feed::{FeedRead, Selection};
 use crate::format::descriptor::{Descriptor, Header};
 use crate::format::entry::DatabasePosition;
 use crate::format::layout::{KeySpace, Section, StoreView};
+use crate::partitioned_snapshot::PartitionedSnapshot;
 use crate::read::CapturedRead;
 use crate::request_export::find_first_request_id;
 use crate::unapplied_index::{UnappliedFeed, UnappliedIndex};
@@ -127,7 +128,8 @@ pub enum ReadProgress {
     Suspended,
     /// The state is too old: a read needs a read index, and a long poll a further event.
     Stale,
-    /// The state cannot serve the request, or the read has met an overdue key or passed one slice of expired rows.
+    /// The state cannot serve the request, or the read needs a partition, has met an overdue key or has passed one slice of
+    /// expired rows.
     NeedsLeader,
 }
 
@@ -235,6 +237,7 @@ impl SnapshotRead {
         allowed_read_count: Option<&mut usize>,
     ) -> Result<ReadProgress, ReadError> {
         let mode = if allowed_read_count.is_some() { ReadMode::CachedOnly } else { ReadMode::Blocking };
+        let local = &view.snapshot;
         let (view, descriptor) = view.load_state(mode)?;
         if self.max_revision.is_some_and(|max_revision| descriptor.header.revision > max_revision)
             || descriptor.header.loss_count < self.min_loss_count
@@ -242,12 +245,16 @@ impl SnapshotRead {
         {
             return Ok(ReadProgress::NeedsLeader);
         }
-        match &mut self.kind {
+        let partitioned = (descriptor.contents.buffers.as_ref())
+            .map(|_| PartitionedSnapshot::without_fetches(local.clone(), view.key_space, descriptor));
+        let view = partitioned.as_ref().map_or(view, |snapshot| StoreView { snapshot, ..view });
+        let result = match &mut self.kind {
             ReadKind::Rows(read) => read.read_rows(view, descriptor, limit, allowed_read_count),
             ReadKind::Feed { request, unapplied } => {
                 read_feed_page(view, descriptor, request, unapplied.as_ref(), limit, allowed_read_count)
             }
-        }
+        };
+        if result == Err(ReadError::NeedsBase) { Ok(ReadProgress::NeedsLeader) } else { result }
     }
 }
 

@@ -17,6 +17,7 @@ use kuroshio_storage::{LayeredSnapshot, RowLayer, StorageError, StoreSnapshot, T
 
 use crate::applier::visit_writes;
 use crate::feed::get_first_required_sequence;
+use crate::format::buffers::MARKER;
 use crate::format::descriptor::Descriptor;
 use crate::format::entry::{BatchKind, DatabasePosition, decode_entry, iter_writes};
 use crate::format::layout::{KeySpace, Section};
@@ -74,7 +75,13 @@ impl UnappliedRows {
             return Ok(None);
         }
         for (key, value) in &rows {
-            if self.layer.insert_row(key, value.map(|value| writes.slice_ref(value))).is_some() {
+            let value =
+                value.map(
+                    |value| {
+                        if value == MARKER { Bytes::from_static(MARKER) } else { writes.slice_ref(value) }
+                    },
+                );
+            if self.layer.insert_row(key, value).is_some() {
                 reservation.release_bytes(measure_row(key));
             }
         }

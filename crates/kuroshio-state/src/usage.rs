@@ -40,7 +40,7 @@ pub struct DatabaseLoad {
     pub database: DatabaseId,
     /// Its requests.
     pub usage: DatabaseUsage,
-    /// The size that counts toward its quota.
+    /// The size that counts toward its quota, or that of its buffers if it has partitions.
     pub size_bytes: u64,
     /// The size of its retained feed.
     pub feed_bytes: u64,

@@ -4,8 +4,10 @@
 //! compares a copy of the first 23 bytes of each suffix as integers, and reads a key only to break a tie.
 
 use std::cmp::Ordering;
+use std::ops::RangeInclusive;
 
 use kuroshio_proto::DatabaseId;
+use kuroshio_storage::Table;
 
 use crate::format::entry::RecordWrite;
 use crate::format::layout::Section;
@@ -41,11 +43,13 @@ impl<'a> WriteSet<'a> {
         self.writes.push((database, write));
     }
 
-    /// Drops the writes so far to `section` of `database`.
-    pub fn remove_section(&mut self, database: DatabaseId, section: Section) {
+    /// Drops the writes so far to the `sections` of `database` that are in `table`.
+    pub fn remove_sections(&mut self, database: DatabaseId, table: Table, sections: RangeInclusive<Section>) {
         self.keys.retain(|key| {
             let (written_database, (written_section, ..)) = self.writes[key.write_index as usize];
-            (written_database, written_section) != (database, section)
+            written_database != database
+                || written_section.get_table() != table
+                || !sections.contains(&written_section)
         });
     }
 

@@ -173,6 +173,10 @@ pub enum ReadError {
     /// A `CachedOnly` read needs the disk. A scan may have visited some entries.
     #[error("the read needs data that is not cached")]
     NotCached,
+    /// The record may be in a partition, from which the snapshot has not fetched it. A scan may have visited some entries.
+    /// No store returns this error, only the snapshot that merges a large database's buffers with its partitions.
+    #[error("the read needs data from a partition")]
+    NeedsBase,
     /// The store failed.
     #[error(transparent)]
     Storage(#[from] StorageError),
@@ -183,7 +187,7 @@ impl ReadError {
     pub fn into_storage_error(self) -> StorageError {
         match self {
             Self::Storage(error) => error,
-            Self::NotCached => unreachable!("a blocking read returned NotCached"),
+            Self::NotCached | Self::NeedsBase => unreachable!("a blocking read of the store failed: {self}"),
         }
     }
 }

@@ -110,7 +110,10 @@ impl Database {
             Operation::Forwarded { generation, operation } => {
                 return self.admit_forwarded_request(waiter, generation, &operation, context);
             }
-            Operation::Shard(_) | Operation::Checkpoint(_) => {
+            Operation::Checkpoint(step) => {
+                return self.admit_checkpoint_step(waiter, step, cost_bytes, context);
+            }
+            Operation::Shard(_) => {
                 let error = InvalidRequest::new("operation is Shard, expected an operation on a database");
                 return context.gate.send_reply(waiter, encode_result(&Err(error.into())));
             }
@@ -221,10 +224,19 @@ impl Database {
                     }
                     continue;
                 }
+                self.preload_request(index, context)?;
+            } else {
+                self.sequencer.push_input(input, context);
             }
-            self.sequencer.push_input(input, context);
         }
+        self.start_id_lookups(uncertain_ids, context)
+    }
 
+    pub(super) fn start_id_lookups(
+        &mut self,
+        mut uncertain_ids: Vec<(RequestId, RequestIndex)>,
+        context: &mut Context,
+    ) -> Result<(), StorageError> {
         context.metrics.id_lookup_count += uncertain_ids.len() as u64;
         self.progress.lookup_count += uncertain_ids.len();
         uncertain_ids.sort_unstable_by(|first, second| first.0.cmp(&second.0));
@@ -325,7 +337,13 @@ impl Database {
             }
         }
         new_indexes.sort_by_key(|&index| context.gate.get_arrival_number(&self.requests[index].waiters[0].0));
-        new_indexes.into_iter().for_each(|index| self.sequencer.push_input(Input::Request(index), context));
+        match &mut self.parked {
+            // Only a turn may take a snapshot.
+            Some(parked) => parked.new_requests.extend(new_indexes),
+            None => new_indexes
+                .into_iter()
+                .for_each(|index| self.sequencer.push_input(Input::Request(index), context)),
+        }
         Ok(())
     }
 
@@ -355,6 +373,15 @@ impl Database {
                     "the clocks of the replicas or regions differ by more than {} ms, and it is unknown which are correct; \
                      bundles without a TTL are accepted",
                     kuroshio_proto::MAX_TTL_EXTENSION_MS
+                ),
+            ),
+            Refusal::UnavailablePartition(message) => encode_unknown(UnknownReason::Unavailable, message),
+            Refusal::FullBuffer(size_bytes) => encode_unknown(
+                UnknownReason::Overloaded,
+                format!(
+                    "the write buffer of the database has {size_bytes} bytes, expected less than {}; its partitions have yet \
+                     to take the previous checkpoint",
+                    context.config.buffers.max_buffer_bytes
                 ),
             ),
             Refusal::DivergedCopy(shard) => encode_diverged_copy(shard),

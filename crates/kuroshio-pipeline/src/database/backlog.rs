@@ -126,6 +126,7 @@ impl Database {
             < SPARE_BUNDLE_COUNT
                 + progress.evaluated_bundles.get_total(context.progress_clock.get_period_number())
             && self.tasks.get_fetch_delay_us(now_us) < MAX_FETCH_DELAY_US
+            && self.has_fetch_capacity(true)
             && progress.has_log_capacity(now_us, context.spans_regions)
     }
 }

@@ -14,6 +14,7 @@ use kuroshio_admission::{DiskPriority, release_bytes};
 use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_OUTPUT_BYTES, MAX_RANGE_KEY_COUNT};
 use kuroshio_proto::{Mutation, Outcome, RejectionReason, RequestId, Response, UnknownReason, Versionstamp};
 use kuroshio_state::export::LoggedBatch;
+use kuroshio_state::format::buffers::Buffer;
 use kuroshio_state::format::descriptor::{Contents, Descriptor, Header, TimedRecords, select_earliest};
 use kuroshio_state::format::entry::{BatchKind, DatabasePosition, append_write};
 use kuroshio_state::format::layout::Section;
@@ -40,7 +41,7 @@ use crate::record_limit::{RecordUsage, exceeds_size_margin, exceeds_size_quota};
 use crate::record_upload::build_upload_evaluation;
 use crate::requests::RequestIndex;
 use crate::resolved_batch::{ResolvedBatch, append_deadline_removal, append_deadline_writes};
-use crate::sequencer::{FinalEffect, GatedOutput, Input, SequencedBatch, StampedWork};
+use crate::sequencer::{FinalEffect, GatedOutput, Input, Refusal, SequencedBatch, StampedWork};
 use crate::writer::EncodedBatch;
 
 /// While a database has this many grants queued, further range deletions leave their expired keys in the store.
@@ -280,6 +281,32 @@ impl Database {
         }
         self.cached_bundle_count = 0;
         self.start_fetches(batch_index, Missing { keys, ranges: Vec::new() }, false, context)
+    }
+
+    /// Lets the batch with `batch_number` continue without the rows of a fetch. With a `message`, its next bundle cannot do
+    /// so, and becomes an empty system bundle: the numbers stay gapless, no later bundle waits, and the id has no record.
+    pub(super) fn handle_failed_fetch(
+        &mut self,
+        batch_number: u64,
+        message: Option<String>,
+        context: &mut Context,
+    ) {
+        let batch = &mut self.unresolved_batches[(batch_number - self.resolved_batch_count) as usize];
+        batch.scores = ScorePrefetch::default();
+        let Some(message) = message else { return };
+        let bundle = &mut batch.bundles[batch.next_index];
+        let work = std::mem::replace(&mut bundle.work, Work::Expiry(Vec::new()));
+        self.expansion.cancel_bundle();
+        match bundle.request.take() {
+            Some(index) => self.refuse_request(index, Refusal::UnavailablePartition(message), context),
+            // Another fetch of the bundle has failed already.
+            None if matches!(work, Work::Expiry(keys) if keys.is_empty()) => {}
+            None => {
+                // The cursors of the plan would pass keys that were not removed, and purged rows would reappear.
+                self.is_trim_plan_void = true;
+                self.pause_base_maintenance(context);
+            }
+        }
     }
 
     pub(super) fn release_overlay_versions(&mut self, context: &mut Context) {
@@ -600,10 +627,13 @@ impl Database {
         predecessor: DatabasePosition,
         mut resolved: ResolvedBatch,
         floors: Floors,
-        final_effect: FinalEffect,
+        mut final_effect: FinalEffect,
         outputs: Vec<GatedOutput>,
         context: &mut Context,
     ) {
+        if let FinalEffect::Trim(plan) = &mut final_effect {
+            plan.take_if(|_| self.is_trim_plan_void);
+        }
         let bundle_count = resolved.count_events() as u64;
         let Descriptor { batch_count, header, contents } = &mut self.evaluated;
         *batch_count += 1;
@@ -657,14 +687,23 @@ impl Database {
                     &self.maintenance_floors.expect("a maintenance run is active"),
                 );
             }
-            FinalEffect::Trim(None) | FinalEffect::None | FinalEffect::Move(_) => {}
+            FinalEffect::Trim(None) | FinalEffect::None | FinalEffect::Step(_) => {}
         }
 
         let kind = match final_effect {
             FinalEffect::Deletion => BatchKind::Deletion,
-            FinalEffect::Move(kind) => kind,
+            FinalEffect::Step(kind) => kind,
             _ => BatchKind::Ordinary,
         };
+        if let Some(buffers) = &mut contents.buffers {
+            self.parked.get_or_insert_default();
+            // The chunks of a move select their slot themselves, and the source has counted them.
+            if !matches!(final_effect, FinalEffect::Step(_)) {
+                let size_bytes = resolved.select_slot(buffers.layout.active_slot);
+                let start_time_ms = (size_bytes > 0).then_some(context.quorum_time.estimate_ms);
+                buffers.active.add_buffer(Buffer { size_bytes, start_time_ms, ..Buffer::default() });
+            }
+        }
         contents.move_log_bytes = if header.has_move_log() {
             contents.move_log_bytes + resolved.measure_writes() as u64
         } else {

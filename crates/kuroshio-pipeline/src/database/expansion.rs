@@ -37,6 +37,12 @@ impl ExpansionState {
         self.release_bytes(reserved_bytes.saturating_sub(output_bytes));
     }
 
+    /// Releases what the next bundle has reserved or awaits, because it will not be evaluated.
+    pub fn cancel_bundle(&mut self) {
+        (self.awaited_bytes, self.claim) = (0, None);
+        self.finish_bundle(0);
+    }
+
     pub fn release_bytes(&mut self, size_bytes: usize) {
         if size_bytes > 0 {
             self.reservation.as_mut().expect("size_bytes was reserved").release_bytes(size_bytes);

@@ -6,11 +6,14 @@
 mod admission;
 mod backlog;
 mod batches;
+mod checkpoints;
 mod closures;
 mod deferred_lookups;
 mod expansion;
 mod fetches;
 mod moves;
+mod parked_tasks;
+mod preloads;
 mod purges;
 mod queries;
 mod reads;
@@ -23,16 +26,20 @@ use std::collections::{BTreeMap, VecDeque};
 
 use kuroshio_admission::{DiskPriority, Reservation, release_bytes};
 use kuroshio_proto::{DatabaseId, FenceSet, Key};
-use kuroshio_state::format::descriptor::{Descriptor, Header};
+use kuroshio_state::format::descriptor::{Descriptor, Header, select_earliest};
 use kuroshio_state::{DatabaseLoad, DatabaseUsage};
 use kuroshio_storage::StorageError;
 
 pub(crate) use self::backlog::ProgressClock;
 use self::backlog::ProgressMeter;
 use self::batches::{EvaluatedBatch, UnresolvedBatch};
+use self::checkpoints::CheckpointState;
 use self::deferred_lookups::{DeferredLookup, DeferredLookups};
 use self::expansion::ExpansionState;
 use self::moves::MoveState;
+pub(crate) use self::parked_tasks::FetchOwner;
+use self::parked_tasks::ParkedTasks;
+pub(crate) use self::preloads::Preload;
 pub(crate) use self::purges::PurgeSchedule;
 use self::reads::WaitingReads;
 use self::tasks::TaskState;
@@ -101,6 +108,8 @@ pub(crate) struct Database {
     /// It also holds the reads of expired keys that a full disk delays.
     long_polls: BTreeMap<PollKey, Query>,
     tasks: TaskState,
+    parked: Option<Box<ParkedTasks>>,
+    checkpoints: CheckpointState,
     /// Set from the start of a maintenance run until its batch is applied. Covers the batches that were not
     /// applied at the start.
     maintenance_floors: Option<Floors>,
@@ -108,6 +117,8 @@ pub(crate) struct Database {
     sweep_reservation: Option<Reservation>,
     /// Whether the latest maintenance run left overdue or purged keys for the next one.
     has_expiry_backlog: bool,
+    /// Whether a system bundle of the active maintenance run was emptied, so that the run must advance no cursor.
+    is_trim_plan_void: bool,
     /// The deadlines that were written during the latest maintenance run.
     written_deadline_count: usize,
     expiry_grants: VecDeque<ExpiryGrant>,
@@ -157,9 +168,12 @@ impl Database {
             waiting_reads: WaitingReads::default(),
             long_polls: BTreeMap::new(),
             tasks: TaskState::default(),
+            parked: None,
+            checkpoints: CheckpointState::default(),
             maintenance_floors: None,
             sweep_reservation: None,
             has_expiry_backlog: false,
+            is_trim_plan_void: false,
             written_deadline_count: 0,
             expiry_grants: VecDeque::new(),
             move_state: None,
@@ -181,17 +195,20 @@ impl Database {
             let fences = (!context.gate.token_fences.is_loaded()).then(FenceSet::default);
             self.dispatch_task(Task::LoadDescriptor(Descriptor::default(), fences), Some(1), context)?;
         }
-        let mut has_more_work = false;
+        let mut has_more_work = self.parked.is_some() && self.resume_parked_tasks(context)?;
+        self.release_checkpoint_steps(context);
         self.filter_replies(context);
         let is_served = self.load_state == LoadState::Loaded && self.advance_move(context)?;
         if is_served {
             self.write_token_fences(context);
             self.resume_deferred_lookups(context)?;
             self.deduplicate_arrivals(context)?;
-            has_more_work = self.execute_queries(context)?;
+            self.preload_new_requests(context)?;
+            has_more_work |= self.execute_queries(context)?;
             self.start_read_group(context);
             self.start_due_maintenance(context)?;
             has_more_work |= self.evaluate_batches(context)?;
+            self.freeze_due_buffer(context);
             // A refusal admits the other waiters of its request id again.
             has_more_work |= !self.arrivals.is_empty() || !self.ready_queries.is_empty();
             has_more_work |= self.has_unclaimed_lookup();
@@ -200,6 +217,7 @@ impl Database {
             && (!is_served
                 || self.do_reads_need_apply(context)
                 || self.has_expiry_backlog
+                || !self.checkpoints.waiting_steps.is_empty()
                 // Bundles count against admission until they are applied.
                 || (self.committed_batch_count > 0 && self.is_memory_short(context))
                 || self.expansion.get_reserved_bytes() > 0
@@ -213,10 +231,11 @@ impl Database {
         Ok(has_more_work || !self.unfiltered_replies.is_empty())
     }
 
-    /// Returns whether expired keys stay in the store, because a disk has no space for their removal.
+    /// Returns whether expired keys stay in the store, because a disk has no space for their removal or a partition has failed.
     fn is_expiry_paused(&self, context: &Context) -> bool {
-        !context.has_disk_space(self.id, DiskPriority::Expiry)
-            && (self.expiry_grants.is_empty() || !context.has_disk_space(self.id, DiskPriority::Delete))
+        self.is_base_maintenance_paused(context)
+            || (!context.has_disk_space(self.id, DiskPriority::Expiry)
+                && (self.expiry_grants.is_empty() || !context.has_disk_space(self.id, DiskPriority::Delete)))
     }
 
     fn get_maintenance_time_ms(&self, context: &Context) -> Option<u64> {
@@ -250,6 +269,8 @@ impl Database {
             || !self.waiting_reads.is_empty()
             || self.move_state.is_some()
             || self.committed.header.is_moving()
+            || !self.checkpoints.waiting_steps.is_empty()
+            || self.find_unassigned_checkpoint().is_some()
     }
 
     /// Advances the CLOCK hand by one row. Returns `false` once the hand has passed the whole database.
@@ -271,6 +292,7 @@ impl Database {
             && self.overlay.is_empty()
             && self.in_flight_bytes == 0
             && !self.tasks.has_jobs()
+            && !self.has_parked_tasks()
             && self.evaluated_batches.is_empty()
             && !self.has_queued_work();
         if is_unused {
@@ -308,6 +330,7 @@ impl Database {
                     &descriptor.header,
                     context.quorum_time.estimate_ms,
                 );
+                self.parked = descriptor.contents.buffers.as_ref().map(|_| Box::default());
                 self.evaluated = descriptor.clone();
                 self.committed = descriptor.clone();
                 self.applied = descriptor;
@@ -318,6 +341,7 @@ impl Database {
                 self.complete_id_lookups(indexes, records, &filter, context)?
             }
             Task::Fetch { batch_number, fetch } => self.complete_fetch(batch_number, fetch, context),
+            Task::Preload(preload) => self.complete_preload(*preload, context),
             Task::DecodeUpload { record, .. } => self.upload_job = UploadJob::Finished(record),
             Task::Read { query, read, output, .. } => {
                 self.complete_read(query, read, output, is_inline, context)
@@ -330,6 +354,7 @@ impl Database {
             }
             Task::ReadFeed { query, reply, .. }
             | Task::Lookup { query, reply: Ok(reply), .. }
+            | Task::ReadCheckpoint { query, reply, .. }
             | Task::ReadChunk { query, reply, .. } => {
                 self.answer_query(query, reply, context);
             }
@@ -377,13 +402,14 @@ impl Database {
             std::mem::take(&mut self.written_deadline_count),
         );
         scan.max_purge_row_count = self.start_purge_run(context);
-        if context.has_disk_space(self.id, DiskPriority::Growth) {
+        self.is_trim_plan_void = false;
+        if self.is_expiry_paused(context) {
+            scan.max_overdue_key_count = 0;
+        } else if context.has_disk_space(self.id, DiskPriority::Growth) {
             self.expiry_grants.clear();
         } else if context.has_disk_space(self.id, DiskPriority::Expiry) {
             // A started run is always completed, so it is small.
             scan.max_overdue_key_count = EXPIRY_BUNDLE_KEY_COUNT;
-        } else if self.is_expiry_paused(context) {
-            scan.max_overdue_key_count = 0;
         } else {
             scan.expiry_grant = self.expiry_grants.pop_front();
         }
@@ -403,7 +429,10 @@ impl Database {
             return;
         }
         self.reserve_purge_run(context);
-        if let Some(time_ms) = self.get_maintenance_time_ms(context) {
+        // The turn after the timer performs the freeze. A time in the past would let the timer fire repeatedly before it.
+        let freeze_time_ms =
+            self.get_freeze_time_ms(context).map(|time_ms| time_ms.max(context.quorum_time.confirmed_ms + 1));
+        if let Some(time_ms) = select_earliest(self.get_maintenance_time_ms(context), freeze_time_ms) {
             context.schedule.schedule_database(self.id, time_ms);
         }
     }

@@ -220,6 +220,7 @@ impl Database {
         if is_activation || kind == BatchKind::Removal {
             context.released_overlays.push(self.overlay.take_contents());
             (self.maintenance_floors, self.sweep_reservation) = (None, None);
+            self.checkpoints.assigned_id = None;
         }
         if is_activation {
             self.start_stages(&descriptor.header);
@@ -260,6 +261,9 @@ impl Database {
         self.requeue_deferred_lookups();
         let mut queries: Vec<_> =
             self.waiting_reads.drain_queries().chain(self.ready_queries.drain(..)).collect();
+        self.arrivals.extend(
+            self.parked.iter_mut().flat_map(|parked| parked.new_requests.drain(..)).map(Input::Request),
+        );
         for input in self.sequencer.take_inputs().into_iter().chain(std::mem::take(&mut self.arrivals)) {
             match input {
                 Input::Request(index) => {
@@ -379,8 +383,10 @@ impl Database {
         let (generation, header) = (waiting.generation, &self.evaluated.header);
         let cursor = header.get_import_cursor(generation);
         // The result of an earlier job must not reach the stages after an activation.
-        let is_idle =
-            !self.tasks.has_jobs() && self.unresolved_batches.is_empty() && self.evaluated_batches.is_empty();
+        let is_idle = !self.tasks.has_jobs()
+            && !self.has_parked_tasks()
+            && self.unresolved_batches.is_empty()
+            && self.evaluated_batches.is_empty();
         match (&waiting.step, &header.residence) {
             (
                 MoveStep::BeginExport { .. }
@@ -482,7 +488,7 @@ impl Database {
         let header =
             Header { generation, move_generation, residence, loss_count, lineage, ..Header::default() };
         let kind = if is_empty { BatchKind::Ordinary } else { BatchKind::Removal };
-        self.write_move_batch(header, Contents::default(), FinalEffect::Move(kind), &[], context);
+        self.write_move_batch(header, Contents::default(), FinalEffect::Step(kind), &[], context);
     }
 
     fn discard_import(&mut self, source: ShardId, context: &mut Context) {
@@ -539,7 +545,7 @@ impl Database {
         }
         let header =
             Header { generation, move_generation: generation, residence: Residence::Resident, ..header };
-        self.write_move_batch(header, self.evaluated.contents.clone(), FinalEffect::Move(kind), &[], context);
+        self.write_move_batch(header, self.evaluated.contents.clone(), FinalEffect::Step(kind), &[], context);
     }
 
     fn write_chunk(
@@ -567,7 +573,7 @@ impl Database {
             let source_descriptor = is_exact.then(|| chunk.descriptor[..].into());
             (header, Contents { export_history, source_descriptor, ..Contents::default() })
         };
-        self.write_move_batch(header, contents, FinalEffect::Move(kind), &chunk.writes, context);
+        self.write_move_batch(header, contents, FinalEffect::Step(kind), &chunk.writes, context);
         Ok(())
     }
 

@@ -140,7 +140,9 @@ impl Database {
     /// Returns the quorum time at which the next run of a purge is due, which is 0 if it can start now.
     pub(super) fn get_purge_time_ms(&self, context: &Context) -> u64 {
         let start_us = context.purge_schedule.pacings.get(&self.id).and_then(|pacing| pacing.start_us);
-        let wait_ms = match context.has_disk_space(self.id, DiskPriority::Delete) {
+        let wait_ms = match context.has_disk_space(self.id, DiskPriority::Delete)
+            && !self.is_base_maintenance_paused(context)
+        {
             true => start_us.unwrap_or(0).saturating_sub(context.now.monotonic_us).div_ceil(1000),
             false => PAUSED_EXPIRY_INTERVAL_MS,
         };

@@ -143,6 +143,7 @@ impl Database {
         if let QueryKind::Read { .. }
         | QueryKind::ReadIndex { .. }
         | QueryKind::Changes { .. }
+        | QueryKind::Checkpoint(_)
         | QueryKind::Lookup(..) = query.kind
             && let Some(refusal) = header.conflicting_shard.map(encode_diverged_copy).or_else(|| {
                 (context.is_route_unconfirmed(self.id, header) && !context.routes.is_readable(self.id))
@@ -158,6 +159,7 @@ impl Database {
             {
                 return self.start_read(query, attempt, context);
             }
+            QueryKind::Checkpoint(_) => return self.execute_checkpoint_step(query, context),
             QueryKind::Changes { request, .. } => {
                 let bounds = FeedBounds::new(&self.committed);
                 if let Some(after) = bounds.find_page_start(request) {

@@ -87,6 +87,7 @@ impl Database {
     /// Each job has a successor, so that no thread waits for the event loop to prepare one.
     fn has_read_capacity(&self, context: &Context) -> bool {
         self.tasks.read_job_count < 2 * context.config.max_database_job_count
+            && self.has_fetch_capacity(false)
     }
 
     /// Queues `query` if it is a read that is ready but cannot start now, and otherwise returns it.
@@ -204,6 +205,11 @@ impl Database {
         self.dispatch_task(task, Some(read_count), context)
     }
 
+    pub(super) fn end_read_attempt(&mut self, read: &CapturedRead, context: &mut Context) {
+        self.waiting_reads.resumed_count -= usize::from(read.attempt.interruption_count > 0);
+        self.release_memory(read.get_range_memory_bytes(), context);
+    }
+
     pub(super) fn complete_read(
         &mut self,
         mut query: Query,
@@ -213,8 +219,7 @@ impl Database {
         context: &mut Context,
     ) {
         let mut attempt = read.attempt;
-        self.waiting_reads.resumed_count -= usize::from(attempt.interruption_count > 0);
-        self.release_memory(read.get_range_memory_bytes(), context);
+        self.end_read_attempt(&read, context);
         // The result of a job, or of the store alone, may be older than a version that was written meanwhile.
         if is_inline && !attempt.is_applied_state_current {
             output.entries.iter().flatten().for_each(|entry| self.overlay.cache_entry(entry));

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::mem::take;
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use bytes::Bytes;
 use itertools::izip;
@@ -15,7 +15,7 @@ use kuroshio_storage::{ReadError, ReadMode, StorageError, StoreSnapshot};
 use super::Database;
 use crate::context::Context;
 use crate::gate::{Waiter, encode_unknown};
-use crate::job::{PipelineJob, Task};
+use crate::job::{BaseAccess, Continuation, PipelineJob, Task};
 
 /// The inline store reads of one turn, in units of `job_read_count`. Further reads become jobs.
 const TURN_INLINE_TASK_COUNT: usize = 2;
@@ -74,6 +74,10 @@ fn is_read(task: &Task) -> bool {
     matches!(task, Task::Read { .. } | Task::ReadGroup(_))
 }
 
+fn is_fetch(task: &Task) -> bool {
+    matches!(task, Task::Fetch { .. } | Task::Preload(_))
+}
+
 /// Reads and feed pages may run at a low priority, so each has a queue of its own, and a commit waits behind neither.
 fn get_queue_index(task: &Task) -> usize {
     if matches!(task, Task::ReadFeed { .. }) { 2 } else { usize::from(is_read(task)) }
@@ -87,10 +91,15 @@ impl Database {
         read_count: Option<usize>,
         context: &mut Context,
     ) -> Result<(), StorageError> {
+        if self.parked.is_some() && task.reads_partitioned_sections() {
+            return self.dispatch_partitioned_task(task, read_count, context);
+        }
         let max_read_count = context.config.job_read_count;
         if let Some(read_count) = read_count.filter(|read_count| *read_count <= max_read_count) {
-            if self.try_execute_inline(&mut task, read_count, context)? {
-                return self.complete_task(task, true, context);
+            match self.try_execute_inline(&mut task, read_count, None, context) {
+                Ok(()) => return self.complete_task(task, true, context),
+                Err(ReadError::NotCached) => {}
+                Err(error) => return Err(error.into_storage_error()),
             }
             if matches!(&task, Task::Read { request, .. } if request.ranges.is_empty()) {
                 self.tasks.read_group.push(task);
@@ -105,42 +114,45 @@ impl Database {
         Ok(())
     }
 
-    /// Returns whether `task` has its result.
-    fn try_execute_inline(
+    /// Fails with `NotCached` if `task` needs a job.
+    pub(super) fn try_execute_inline(
         &mut self,
         task: &mut Task,
         read_count: usize,
+        access: Option<&BaseAccess>,
         context: &mut Context,
-    ) -> Result<bool, StorageError> {
+    ) -> Result<(), ReadError> {
         let state = &mut self.tasks;
         if read_count > 0 && state.inline_read_count >= context.config.job_read_count * TURN_INLINE_TASK_COUNT
         {
-            return Ok(false);
+            return Err(ReadError::NotCached);
         }
-        let needs_rows = read_count > 0 && matches!(task, Task::Fetch { .. } | Task::Read { .. });
+        let needs_rows =
+            read_count > 0 && matches!(task, Task::Fetch { .. } | Task::Preload(_) | Task::Read { .. });
         if needs_rows {
             state.cold_task_count += 1;
             if state.cold_task_count > COLD_TASK_COUNT
                 && !state.cold_task_count.is_multiple_of(COLD_TASK_COUNT)
             {
-                return Ok(false);
+                return Err(ReadError::NotCached);
             }
         }
         state.inline_read_count += read_count;
         let key_space = context.get_key_space(self.id);
-        let snapshot = InlineSnapshot::new(&**context.get_snapshot(), state.inline_read_bytes);
-        let result =
-            task.execute_task(StoreView { snapshot: &snapshot, key_space, mode: ReadMode::CachedOnly });
+        let snapshot: &dyn StoreSnapshot = match access {
+            Some(access) => &*access.snapshot,
+            None => &**context.get_snapshot(),
+        };
+        let snapshot = InlineSnapshot::new(snapshot, state.inline_read_bytes);
+        let result = task
+            .attempt_task(access, StoreView { snapshot: &snapshot, key_space, mode: ReadMode::CachedOnly });
         let read_bytes = snapshot.into_read_bytes() - state.inline_read_bytes;
         state.inline_read_bytes += read_bytes;
         context.work.charge_work(estimate_copy_ns(read_bytes + task.measure_result()));
-        match result {
-            Ok(()) if needs_rows => state.cold_task_count = 0,
-            Ok(()) => {}
-            Err(ReadError::NotCached) => return Ok(false),
-            Err(ReadError::Storage(error)) => return Err(error),
+        if needs_rows && result != Err(ReadError::NotCached) {
+            state.cold_task_count = 0;
         }
-        Ok(true)
+        result
     }
 
     /// Must follow the reads of a turn, because they were captured for its snapshot.
@@ -152,15 +164,19 @@ impl Database {
     }
 
     pub(super) fn start_job(&mut self, task: Task, context: &mut Context) {
-        self.tasks.read_job_count += usize::from(is_read(&task));
-        if let Task::Fetch { .. } = task {
+        let job = context.build_job(self.id, task);
+        self.queue_job(job, context);
+    }
+
+    pub(super) fn queue_job(&mut self, job: PipelineJob, context: &mut Context) {
+        self.tasks.read_job_count += usize::from(is_read(&job.task));
+        if is_fetch(&job.task) {
             if self.tasks.fetch_job_count == 0 {
                 self.tasks.fetch_progress_us = context.now.monotonic_us;
             }
             self.tasks.fetch_job_count += 1;
         }
-        let queue = &mut self.tasks.job_queues[get_queue_index(&task)];
-        let job = context.build_job(self.id, task);
+        let queue = &mut self.tasks.job_queues[get_queue_index(&job.task)];
         if queue.running_job_count < context.config.max_database_job_count {
             queue.running_job_count += 1;
             context.start_job(job);
@@ -169,26 +185,37 @@ impl Database {
         }
     }
 
-    /// A suspended read continues on its `snapshot` until its deadline. It keeps its position among the running jobs.
+    /// A suspended read continues on its snapshot until its deadline. It keeps its position among the running jobs.
     pub fn handle_job_result(
         &mut self,
         task: Task,
-        snapshot: Option<Arc<dyn StoreSnapshot>>,
+        mut continuation: Option<Continuation>,
         context: &mut Context,
     ) -> Result<(), StorageError> {
-        if let (Some(snapshot), Task::Read { query, .. }) = (snapshot, &task)
-            && context.now.monotonic_us < context.gate.get_deadline_us(&query.waiter)
-        {
-            context.start_job(PipelineJob::new(context.get_key_space(self.id), snapshot, task));
+        if let Task::Read { query, read, .. } = &task {
+            continuation.take_if(|_| {
+                read.is_suspended() && context.now.monotonic_us >= context.gate.get_deadline_us(&query.waiter)
+            });
+        }
+        if let Some(Continuation::Slice(snapshot, access)) = continuation {
+            let key_space = context.get_key_space(self.id);
+            context.start_job(match access {
+                Some(access) => PipelineJob::new_partitioned(key_space, access, task),
+                None => PipelineJob::new(key_space, snapshot, task),
+            });
             return Ok(());
         }
         self.tasks.read_job_count -= usize::from(is_read(&task));
-        if let Task::Fetch { .. } = task {
+        if is_fetch(&task) {
             self.tasks.fetch_job_count -= 1;
             self.tasks.fetch_progress_us = context.now.monotonic_us;
         }
         self.start_next_job(get_queue_index(&task), context);
-        self.complete_task(task, false, context)
+        let Some(Continuation::Fetch(access)) = continuation else {
+            return self.complete_task(task, false, context);
+        };
+        self.park_task(Box::new(task), access, context);
+        Ok(())
     }
 
     /// Replaces a finished job of the queue at `queue_index` with the first waiting one that still has work.

@@ -71,11 +71,11 @@ impl Sequencer {
         if *step == MoveStep::Seal
             && cut.context.backup_leases.is_closed(cut.database, cut.context.now.monotonic_us)
         {
-            cut.batch.final_effect = FinalEffect::Move(BatchKind::Ordinary);
+            cut.batch.final_effect = FinalEffect::Step(BatchKind::Ordinary);
             return CutStep::End;
         }
         let was_active = self.header.is_active();
-        cut.batch.final_effect = FinalEffect::Move(self.header.apply_export_step(generation, step));
+        cut.batch.final_effect = FinalEffect::Step(self.header.apply_export_step(generation, step));
         if was_active && self.header.is_sealed() && *step == MoveStep::Seal {
             cut.context.backup_leases.record_move(cut.database, cut.context.now.monotonic_us);
             // The seal is a system bundle without changes.

@@ -80,6 +80,11 @@ impl Sequencer {
         {
             return Err(Refusal::CatalogFull);
         }
+        if let Some(buffers) = cut.usage.evaluated.buffers.as_deref().filter(|_| bundle.is_some())
+            && buffers.active.size_bytes >= cut.context.config.buffers.max_buffer_bytes
+        {
+            return Err(Refusal::FullBuffer(buffers.active.size_bytes));
+        }
         let purges = bundle.into_iter().flat_map(Bundle::iter_background_ranges);
         let purges = Vec::from_iter(purges.map(|range| (self.header.sequence + 1, range.get_size_bytes())));
         if !purges.is_empty() {

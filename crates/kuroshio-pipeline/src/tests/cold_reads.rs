@@ -87,13 +87,13 @@ fn scans_continue_after_their_cached_rows() {
         _ => unreachable!("only reads have replies"),
     };
     for mut task in tasks {
-        let attempt_count = (0..1000).position(|_| task.execute_task(view).is_ok());
+        let attempt_count = (0..1000).position(|_| task.attempt_task(None, view).is_ok());
         assert!(attempt_count > Some(10), "attempt_count is {attempt_count:?}");
         if let Task::Fetch { fetch, .. } = &task {
             assert_eq!(fetch.count_fetched_keys(), ROW_COUNT as usize);
         } else {
             let reply = get_reply(&task);
-            task.execute_task(StoreView { mode: ReadMode::Blocking, ..view }).unwrap();
+            task.attempt_task(None, StoreView { mode: ReadMode::Blocking, ..view }).unwrap();
             assert_eq!(reply, get_reply(&task));
         }
     }

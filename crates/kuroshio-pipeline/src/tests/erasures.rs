@@ -47,7 +47,7 @@ fn record_failed_checks(host: &mut Host, count: usize) -> Vec<RequestId> {
 /// The feed has one more copy.
 fn count_recorded_copies(host: &Host) -> usize {
     let records =
-        [Table::Requests, Table::History].into_iter().flat_map(|table| host.replica.list_records(table));
+        [Table::Requests, Table::History].into_iter().flat_map(|table| host.list_all_records(table));
     records.map(|(_, value)| String::from_utf8_lossy(&value).matches(SECRET).count()).sum::<usize>() - 1
 }
 

@@ -15,6 +15,7 @@ use kuroshio_storage::{Direction, MemoryStore, ReadMode, StateStore, Table, Writ
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use super::partitions::{DRIVER_NODE, Partitions};
 use crate::{Pipeline, PipelineConfig, PipelineJob, PipelineJobResult};
 
 pub const SHARD: ShardId = ShardId(7);
@@ -72,6 +73,7 @@ pub struct Host {
     pub replies: BTreeMap<u64, OperationResult>,
     request_count: u64,
     pub random: StdRng,
+    pub partitions: Partitions,
 }
 
 impl Host {
@@ -100,6 +102,7 @@ impl Host {
             replies: BTreeMap::new(),
             request_count: 0,
             random: StdRng::seed_from_u64(0),
+            partitions: Partitions::default(),
         }
     }
 
@@ -122,13 +125,19 @@ impl Host {
         self.jobs.extend(std::iter::from_fn(|| self.pipeline.poll_job()));
         self.proposed.extend(std::iter::from_fn(|| self.pipeline.poll_entry()));
         self.barriers.extend(self.pipeline.poll_read_barrier());
+        self.collect_partition_outputs();
         self.collect_replies();
     }
 
     pub fn collect_replies(&mut self) {
         for (address, reply) in self.pipeline.take_replies() {
             let ShardReply::Done(reply) = reply else { panic!("unexpected reply {reply:?}") };
-            assert!(self.replies.insert(address.token, codec::decode(&reply).unwrap()).is_none());
+            let result = codec::decode(&reply).unwrap();
+            if address.node == DRIVER_NODE {
+                self.partitions.handle_reply(DatabaseId(address.token), result);
+            } else {
+                assert!(self.replies.insert(address.token, result).is_none());
+            }
         }
     }
 
@@ -136,6 +145,7 @@ impl Host {
         for result in self.job_results.drain(..).chain(self.jobs.drain(..).map(PipelineJob::perform_work)) {
             self.pipeline.handle_job_result(self.now, result).unwrap();
         }
+        while self.answer_fetch() {}
     }
 
     pub fn commit_entry(&mut self) -> Option<Bytes> {
@@ -168,6 +178,7 @@ impl Host {
             && self.committed.is_empty()
             && self.barriers.is_empty()
             && self.unreported_count == 0
+            && self.partitions.is_idle()
             && self
                 .pipeline
                 .get_next_deadline_us()
@@ -177,7 +188,10 @@ impl Host {
     /// Runs jobs and turns, and commits nothing.
     pub fn run_evaluation(&mut self) {
         self.advance_pipeline();
-        while !self.jobs.is_empty() || self.pipeline.get_next_deadline_us() == Some(self.now.monotonic_us) {
+        while !self.jobs.is_empty()
+            || !self.partitions.fetches.is_empty()
+            || self.pipeline.get_next_deadline_us() == Some(self.now.monotonic_us)
+        {
             self.finish_jobs();
             self.advance_pipeline();
         }
@@ -195,6 +209,7 @@ impl Host {
     pub fn run_until_idle(&mut self) {
         self.advance_pipeline();
         while !self.is_idle() {
+            self.advance_checkpoints();
             self.finish_jobs();
             while self.commit_entry().is_some() || self.confirm_barrier().is_some() {}
             self.write_entries(self.committed.len());
@@ -216,6 +231,7 @@ impl Host {
         self.jobs.clear();
         self.job_results.clear();
         self.barriers.clear();
+        self.partitions.end_epoch();
         self.unreported_count = 0;
         let (store, budget, config) = (self.replica.store.clone(), self.budget.clone(), self.config.clone());
         let mut pipeline = Pipeline::new(SHARD, self.term, self.term as u16, store, budget, config, self.now)
@@ -223,7 +239,11 @@ impl Host {
             .with_disk_budget(&self.disk_budget);
         pipeline.set_quorum_time(self.now.wall_ms);
         let (waiters, _) = std::mem::replace(&mut self.pipeline, pipeline).end_epoch();
-        waiters.into_iter().map(|address| address.token).collect()
+        waiters
+            .into_iter()
+            .filter(|address| address.node != DRIVER_NODE)
+            .map(|address| address.token)
+            .collect()
     }
 }
 

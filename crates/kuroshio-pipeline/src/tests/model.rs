@@ -5,6 +5,8 @@
 //! free to choose (order, times and the keys of system bundles), and computes everything else. Each reply is
 //! compared with the oracle at the moment that it appears, so a reply before its commit fails too.
 //!
+//! Half of the seeds give their databases [partitions](super::partitions), and a third of those fail some fetches.
+//!
 //! `KUROSHIO_PIPELINE_SEEDS=START..END` selects other seeds.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,8 +29,9 @@ use rand::{Rng, SeedableRng};
 use super::generator::Generator;
 use super::host::{Host, Record, Replica, SHARD, START_MS};
 use super::oracle::{State, compute_size_bytes, defer_deadlines, execute_within_quota};
+use super::partitions::Partitions;
 use super::scenarios::get_unknown_reason;
-use crate::PipelineConfig;
+use crate::{BufferConfig, PipelineConfig};
 
 const STEP_COUNT: u64 = 1500;
 
@@ -75,7 +78,10 @@ fn has_joined_refused_bundle(pending: &Pending, replies: &[(Pending, OperationRe
             && other.step <= pending.step
             && other.operation != pending.operation
             && matches!(&other.operation, Operation::Commit { request_id, .. } if request_id == id)
-            && get_unknown_reason(result) == Some(UnknownReason::RateLimited)
+            && matches!(
+                get_unknown_reason(result),
+                Some(UnknownReason::RateLimited | UnknownReason::Overloaded)
+            )
     })
 }
 
@@ -103,6 +109,7 @@ impl Simulation {
         let mut generator = Generator { random, key_count: 0, range_probability: 0.0, time_ms: START_MS };
         generator.key_count = generator.choose_value(&[2, 10, 100]);
         generator.range_probability = generator.choose_value(&[0.0, 0.02, 0.25]);
+        let is_offloaded = seed / 4 % 2 == 1;
         let config = PipelineConfig {
             slice_work_ns: [1_024_000, 1_024_000, 4000, 1][seed as usize % 4],
             cluster_version: kuroshio_proto::ProtocolVersion::LATEST,
@@ -117,7 +124,16 @@ impl Simulation {
             slice_row_count: generator.choose_value(&[1, 4, 2048]),
             max_small_row_count: generator.choose_value(&[0, 0, 8, 1000]),
             parallel_bundle_count: generator.choose_value(&[2, usize::MAX]),
-            buffers: crate::BufferConfig::default(),
+            buffers: BufferConfig {
+                max_local_database_bytes: if is_offloaded {
+                    generator.choose_value(&[0, 0, 500])
+                } else {
+                    u64::MAX
+                },
+                freeze_bytes: generator.choose_value(&[0, 300, 5000]),
+                freeze_age_ms: 2000,
+                max_buffer_bytes: generator.choose_value(&[5000, u64::MAX, u64::MAX]),
+            },
         };
         let not_cached_probability = generator.choose_value(&[0.0, 0.2, 1.0]);
         let store = MemoryStore::with_options(MemoryStoreOptions {
@@ -132,8 +148,11 @@ impl Simulation {
         let budget = NodeBudget::with_limits(1 << 30, generator.choose_value(&[0, 20_000, 1 << 30]));
         let database_count = generator.choose_value(&[1, 3]);
         let ids = (0..database_count).map(|index| DatabaseId(DatabaseId::FIRST_TENANT.0 + index));
+        let mut host = Host::new(store, budget, config);
+        host.partitions.random = StdRng::seed_from_u64(seed);
+        host.partitions.failure_probability = generator.choose_value(&[0.0, 0.0, 0.1]);
         Self {
-            host: Host::new(store, budget, config),
+            host,
             follower: Replica::new(MemoryStore::new()),
             unapplied: None,
             generator,
@@ -175,6 +194,9 @@ impl Simulation {
                 997.. => self.change_epoch(),
                 _ => {}
             }
+            if self.step.is_multiple_of(3) {
+                self.host.advance_checkpoints();
+            }
             self.check_replies();
         }
     }
@@ -187,6 +209,7 @@ impl Simulation {
             if self.host.is_idle() {
                 return;
             }
+            self.host.advance_checkpoints();
             self.host.finish_jobs();
             (0..self.host.proposed.len()).for_each(|_| self.commit_entry());
             (0..self.host.barriers.len()).for_each(|_| self.confirm_barrier());
@@ -198,6 +221,8 @@ impl Simulation {
 
     /// Checks that every request is answered, and that maintenance removes all that it should.
     fn check_final_state(&mut self) {
+        self.run_until_idle();
+        self.host.partitions.failure_probability = 0.0;
         let has_purges = |model: &Model| !model.descriptor.contents.purges.is_empty();
         for _ in 0..1000 {
             self.run_until_idle();
@@ -214,7 +239,7 @@ impl Simulation {
         for table in Table::ALL {
             assert_eq!(self.host.replica.list_records(table), self.follower.list_records(table), "{table:?}");
         }
-        let stored_rows = self.follower.list_records(Table::Data);
+        let stored_rows = self.host.list_all_records(Table::Data);
         let entries: Vec<&Entry> =
             self.models.values().flat_map(|model| model.state.entries.values()).collect();
         assert_eq!(stored_rows.len(), entries.len());
@@ -225,7 +250,11 @@ impl Simulation {
         assert_eq!(self.follower.list_records(Table::History), []);
         let ids = self.models.values().flat_map(|model| model.records.keys());
         let permanent_count = ids.filter(|id| id.get_time_ms().is_none()).count();
-        assert_eq!(self.follower.list_records(Table::Requests).len(), permanent_count);
+        assert_eq!(self.host.list_all_records(Table::Requests).len(), permanent_count);
+        let Partitions { checkpoint_count, partial_fetch_count, mismatch_count, .. } = self.host.partitions;
+        self.count_path("checkpoint", checkpoint_count);
+        self.count_path("partial_fetch", partial_fetch_count);
+        self.count_path("outdated_fetch", mismatch_count);
         self.change_epoch();
         assert_eq!(self.host.budget.get_cache_bytes(), 0);
     }
@@ -331,6 +360,7 @@ impl Simulation {
                 let result = host.job_results.swap_remove(random.random_range(0..host.job_results.len()));
                 host.pipeline.handle_job_result(host.now, result).unwrap();
             }
+            host.answer_fetch();
         }
     }
 
@@ -344,6 +374,7 @@ impl Simulation {
         self.check_replies();
         let metrics = self.host.pipeline.get_metrics();
         self.count_path("parallel_batch", metrics.parallel_batch_count);
+        self.count_path("failed_task", metrics.failed_task_count);
         self.count_path("expired_key", metrics.expired_key_count);
         let surviving_count = self.generator.random.random_range(0..=self.host.proposed.len());
         self.count_path("discarded_entry", (self.host.proposed.len() - surviving_count) as u64);
@@ -403,7 +434,13 @@ impl Simulation {
         read.confirm_state(0);
         let progress = read.read_slice(&self.build_follower_view(database, &limit), &limit).unwrap();
         let model = self.models.get_mut(&database).unwrap();
-        assert_eq!(matches!(progress, ReadProgress::Answered(_)), model.descriptor.header.is_active());
+        let has_base =
+            model.descriptor.get_buffer_layout().is_some_and(|layout| layout.base_id != CheckpointId::EMPTY);
+        let is_answered = matches!(progress, ReadProgress::Answered(_));
+        assert!(
+            is_answered == model.descriptor.header.is_active()
+                || (has_base && progress == ReadProgress::NeedsLeader)
+        );
         if let ReadProgress::Answered(ShardReply::Done(reply)) = progress {
             let Ok(Response::Read(response)) = codec::decode::<OperationResult>(&reply).unwrap() else {
                 panic!("the reply is not a read")
@@ -421,7 +458,11 @@ impl Simulation {
         for (pending, result) in &replies {
             let model = self.models.get_mut(&pending.database).unwrap();
             if get_unknown_reason(result) == Some(UnknownReason::Unavailable) {
-                assert!(has_joined_refused_bundle(pending, &replies), "unexpected reply {result:?}");
+                let has_failed = self.host.partitions.failure_probability > 0.0;
+                assert!(
+                    has_failed || has_joined_refused_bundle(pending, &replies),
+                    "unexpected reply {result:?}"
+                );
             } else if model.check_reply(pending, result, self.host.now.wall_ms) {
                 assert!(self.confirmed_step > pending.step, "{result:?} was sent without a read barrier");
             }
@@ -787,7 +828,8 @@ fn pipeline_equals_serial_oracle_under_random_schedules() {
     println!("{path_counts:#?}");
     let expected_paths = "Outcome Read Changes Database CheckFailed Cancelled TypeMismatch Overflow OutOfBounds \
         TooFewEntries KeyExists QuotaExceeded Overloaded RateLimited NotSeen DatabaseNotFound RequestIdConflict \
-        RequestIdExpired FeedTrimmed parallel_batch expired_key discarded_entry";
+        RequestIdExpired FeedTrimmed parallel_batch expired_key discarded_entry checkpoint partial_fetch outdated_fetch \
+        failed_task";
     for path in expected_paths.split_whitespace() {
         assert!(path_counts.get(path).is_some_and(|count| *count > 0), "no seed reached {path}");
     }

@@ -34,7 +34,7 @@ fn count_records_after(host: &mut Host, duration_ms: u64) -> usize {
         host.advance_time(5);
         host.run_until_idle();
     }
-    host.replica.list_records(Table::Data).len()
+    host.list_all_records(Table::Data).len()
 }
 
 #[test]

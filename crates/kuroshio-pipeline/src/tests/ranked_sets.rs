@@ -117,9 +117,15 @@ fn cold_scores_share_their_rounds_of_fetches() {
     }
     let mut round_count = 0;
     host.advance_pipeline();
-    while !host.jobs.is_empty() || host.pipeline.get_next_deadline_us() == Some(host.now.monotonic_us) {
+    let mut partition_round_count = 0;
+    while !host.jobs.is_empty()
+        || !host.partitions.fetches.is_empty()
+        || host.pipeline.get_next_deadline_us() == Some(host.now.monotonic_us)
+    {
         round_count +=
             usize::from(host.jobs.iter().any(|job| !matches!(*job.task, Task::EncodeEntry { .. })));
+        partition_round_count += usize::from(!host.partitions.fetches.is_empty());
+        while host.answer_fetch() {}
         // Without a turn, only the queued jobs of the same round start.
         while !host.jobs.is_empty() {
             host.finish_jobs();
@@ -130,8 +136,9 @@ fn cold_scores_share_their_rounds_of_fetches() {
     while host.commit_entry().is_some() {}
     host.collect_replies();
     assert!(
-        host.replies.len() == 500 && round_count <= 5,
-        "{} replies after {round_count} rounds",
+        // A job runs again after each round of fetches from partitions.
+        host.replies.len() == 500 && round_count <= 5 + partition_round_count && partition_round_count <= 5,
+        "{} replies after {round_count} rounds of jobs and {partition_round_count} of fetches",
         host.replies.len()
     );
 }

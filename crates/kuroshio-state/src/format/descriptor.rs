@@ -1,27 +1,23 @@
 //! The descriptor: the per-database state that every batch replaces atomically with its effects.
+//!
+//! The fields with `serde(skip)` are [optional](super::descriptor_encoding).
 
 use kuroshio_proto::{
     CopyStatus, DatabaseHead, DatabaseId, DatabaseSettings, DatabaseStatus, ExportHistory, FeedPosition,
     Forwarding, HistoryId, LastDeletion, Lineage, MoveStatus, REVISIONS_PER_INCARNATION, RequestId,
-    Residence, SEQUENCES_PER_ACCEPTED_LOSS, ShardId, codec,
+    Residence, SEQUENCES_PER_ACCEPTED_LOSS, ShardId,
 };
-use kuroshio_storage::{ReadError, StorageError};
+use kuroshio_storage::ReadError;
 use serde::{Deserialize, Serialize};
 
-use super::Reader;
+use super::buffers::{BufferLayout, BufferState};
 use super::erasure::ErasureQueue;
 use super::layout::{Section, StoreView};
-use super::legacy_descriptor::read_legacy_descriptor;
 use super::purge::PurgeSet;
 use super::row_bounds::RowBounds;
 use super::stamped_key::PresetSequences;
 use crate::feed_retention::EarlyTrim;
 use crate::{DatabaseLoad, DatabaseUsage};
-
-/// The first byte of a descriptor, which covers all records of its database.
-const DESCRIPTOR_VERSION: u8 = 7;
-/// The version without the lineage and the export history, which stay empty until cluster version 8.
-const ANONYMOUS_VERSION: u8 = 6;
 
 /// The life cycle of a database on a shard.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,17 +61,16 @@ pub struct Header {
     pub conflicting_shard: Option<ShardId>,
     /// See [`DatabaseStatus::creation_time_ms`].
     pub creation_time_ms: u64,
-    /// It follows the descriptor's other fields.
+    /// See [`CopyStatus::lineage`].
     #[serde(skip)]
     pub lineage: Lineage,
-    /// See [`CopyStatus::last_deletion`]. It is in the optional end of the descriptor.
+    /// See [`CopyStatus::last_deletion`].
     #[serde(skip)]
     pub last_deletion: Option<LastDeletion>,
-    /// Whether the database refuses requests until the catalog has confirmed its route (`route_confirmation`). It is in
-    /// the optional end of the descriptor.
+    /// Whether the database refuses requests until the catalog has confirmed its route (`route_confirmation`).
     #[serde(skip)]
     pub has_unconfirmed_route: bool,
-    /// The time at which a leader confirmed a `Close`, until the next request or the deletion. It follows `has_unconfirmed_route`.
+    /// The time at which a leader confirmed a `Close`, until the next request or the deletion.
     #[serde(skip)]
     pub closure_time_ms: Option<u64>,
 }
@@ -179,12 +174,15 @@ pub struct Contents {
     /// The largest key and value that were written.
     pub row_bounds: RowBounds,
     pub erasure_queue: ErasureQueue,
-    /// See [`CopyStatus::export_history`]. It follows the lineage.
+    /// See [`CopyStatus::export_history`].
     #[serde(skip)]
     pub export_history: ExportHistory,
-    /// During an import, the source's encoded descriptor if the records are exactly that state. It follows `last_deletion`.
+    /// During an import, the source's encoded descriptor if the records are exactly that state.
     #[serde(skip)]
     pub source_descriptor: Option<Box<[u8]>>,
+    /// Set from the first freeze until the deletion. It needs cluster version 9.
+    #[serde(skip)]
+    pub buffers: Option<Box<BufferState>>,
 }
 
 /// The accounting of the records of UUIDv7s.
@@ -219,6 +217,11 @@ impl TimedRecords {
 }
 
 impl Contents {
+    /// Returns the part of `size_bytes` that this shard stores. For buffers it is an upper bound.
+    pub fn get_local_bytes(&self) -> u64 {
+        self.buffers.as_ref().map_or(self.size_bytes, |buffers| buffers.get_total().size_bytes)
+    }
+
     /// Returns whether maintenance has work of a purge or an erasure left.
     pub fn has_background_ranges(&self) -> bool {
         !self.purges.is_empty() || !self.erasure_queue.erasures.is_empty()
@@ -269,49 +272,9 @@ impl Descriptor {
             + self.contents.source_descriptor.as_deref().map_or(0, size_of_val)
     }
 
-    pub fn encode_into(&self, output: &mut Vec<u8>) {
-        let (lineage, export_history) = (&self.header.lineage, &self.contents.export_history);
-        let Header { has_unconfirmed_route, closure_time_ms, .. } = self.header;
-        let has_route_byte = has_unconfirmed_route || closure_time_ms.is_some();
-        if *lineage == Lineage::default() && export_history.is_empty() && !has_route_byte {
-            codec::encode_into(&(ANONYMOUS_VERSION, self), output);
-        } else {
-            codec::encode_into(&(DESCRIPTOR_VERSION, self, lineage, export_history), output);
-            let optional_fields = (&self.header.last_deletion, &self.contents.source_descriptor);
-            if optional_fields != (&None, &None) || has_route_byte {
-                codec::encode_into(&optional_fields, output);
-            }
-            if has_route_byte {
-                codec::encode_into(&has_unconfirmed_route, output);
-            }
-            if let Some(time_ms) = closure_time_ms {
-                codec::encode_into(&time_ms, output);
-            }
-        }
-    }
-
-    pub fn decode_record(record: &[u8]) -> Result<Self, StorageError> {
-        let mut reader = Reader(record);
-        match reader.read_value::<u8>()? {
-            DESCRIPTOR_VERSION => {
-                let mut descriptor: Self = reader.read_value()?;
-                (descriptor.header.lineage, descriptor.contents.export_history) = reader.read_value()?;
-                if !reader.0.is_empty() {
-                    (descriptor.header.last_deletion, descriptor.contents.source_descriptor) =
-                        reader.read_value()?;
-                }
-                descriptor.header.has_unconfirmed_route = !reader.0.is_empty() && reader.read_value()?;
-                if !reader.0.is_empty() {
-                    descriptor.header.closure_time_ms = Some(reader.read_value()?);
-                }
-                Ok(descriptor)
-            }
-            ANONYMOUS_VERSION => reader.read_value(),
-            version @ 1..ANONYMOUS_VERSION => read_legacy_descriptor(version, reader),
-            version => Err(StorageError::UnsupportedFormat(format!(
-                "descriptor format version is {version}, expected 1..={DESCRIPTOR_VERSION}"
-            ))),
-        }
+    /// Returns `None` for a database without partitions.
+    pub fn get_buffer_layout(&self) -> Option<BufferLayout> {
+        self.contents.buffers.as_ref().map(|buffers| buffers.layout)
     }
 
     /// Returns the stored descriptor, or that of an absent database.
@@ -357,7 +320,7 @@ impl Descriptor {
 
     /// Returns the load of `database`, which is zero unless this shard serves it.
     pub fn get_load(&self, database: DatabaseId, usage: DatabaseUsage) -> DatabaseLoad {
-        let Contents { size_bytes, feed_bytes, .. } = self.contents;
+        let (size_bytes, feed_bytes) = (self.contents.get_local_bytes(), self.contents.feed_bytes);
         match self.header.is_active() {
             true => DatabaseLoad {
                 database,
@@ -392,6 +355,7 @@ impl Descriptor {
     pub fn get_status(&self, now_ms: u64) -> DatabaseStatus {
         let shortened_retention_ms =
             EarlyTrim::from_descriptor(self).and_then(|trim| trim.get_shortened_retention_ms(now_ms));
+        let buffered = self.contents.buffers.as_ref().map(|buffers| buffers.get_total()).unwrap_or_default();
         DatabaseStatus {
             sequence: self.header.sequence,
             size_bytes: self.contents.size_bytes,
@@ -399,8 +363,8 @@ impl Descriptor {
             feed_bytes: self.contents.feed_bytes,
             effective_feed_retention_ms: shortened_retention_ms
                 .unwrap_or(self.header.settings.feed_retention_ms),
-            purge_count: self.contents.purges.count_unfinished_purges() as u64,
-            erasure_count: self.contents.erasure_queue.erasures.len() as u64,
+            purge_count: self.contents.purges.count_unfinished_purges() as u64 + buffered.purge_count,
+            erasure_count: self.contents.erasure_queue.erasures.len() as u64 + buffered.erasure_count,
             revision: self.header.revision,
             move_count: self.header.move_generation,
             creation_time_ms: self.header.creation_time_ms,

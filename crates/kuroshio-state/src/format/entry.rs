@@ -8,6 +8,7 @@ use std::ops::Range;
 use kuroshio_proto::{DatabaseId, codec};
 use kuroshio_storage::StorageError;
 
+use super::buffers::Slot;
 use super::descriptor::Descriptor;
 use super::layout::Section;
 use super::{FORMAT_VERSION, Reader, append_slice, measure_slice};
@@ -42,14 +43,17 @@ pub enum BatchKind {
     LogRemoval,
     /// The removal of everything but the descriptor from this shard.
     Removal,
+    /// The drop of the frozen buffer in this slot.
+    BufferRemoval(Slot),
 }
 
 impl BatchKind {
     /// Returns the sections that the batch first empties.
-    pub fn iter_cleared_sections(self) -> impl Iterator<Item = Section> {
+    pub fn iter_cleared_sections(self) -> impl Iterator<Item = Section> + Clone {
         let sections: &[Section] = match self {
             Self::Deletion => &Section::CLEARED_BY_DELETION,
             Self::Removal => &Section::COPIED_BY_MOVE,
+            Self::BufferRemoval(slot) => slot.get_sections(),
             Self::Ordinary | Self::SnapshotPage | Self::LogRemoval => &[],
         };
         let clears_log = matches!(self, Self::LogRemoval | Self::Removal);
@@ -92,6 +96,14 @@ pub fn iter_writes(writes: &[u8]) -> impl Iterator<Item = Result<RecordWrite<'_>
 pub fn append_write((section, suffix, value): RecordWrite<'_>, writes: &mut Vec<u8>) {
     append_write_header(section, suffix, value.map(<[u8]>::len), writes);
     writes.extend_from_slice(value.unwrap_or_default());
+}
+
+/// The size of the output of [`append_slot_selection`].
+pub const SLOT_SELECTION_BYTES: usize = 4;
+
+/// Appends the write that directs the later ones to the buffer in `slot`.
+pub fn append_slot_selection(slot: Slot, writes: &mut Vec<u8>) {
+    append_write((Section::BufferSlot, &[slot as u8], None), writes);
 }
 
 /// Appends a write without its value, and returns the range of `writes` at which the caller must append that.

@@ -75,6 +75,7 @@ pub fn measure_event(
 }
 
 /// Decodes a feed record event by event.
+#[derive(Clone)]
 pub struct FeedRecordReader<'a> {
     pub time_ms: u64,
     /// The exported request id of the event that was read last, with whether its bundle committed.
@@ -109,6 +110,12 @@ impl<'a> FeedRecordReader<'a> {
     /// Returns the position after the record's event `sequence`.
     pub fn get_position(&self, sequence: u64) -> FeedPosition {
         FeedPosition::from_event(Versionstamp { sequence, ..self.next_versionstamp }, self.time_ms)
+    }
+
+    /// Returns the `request` of the next event.
+    pub fn peek_request(&self) -> Result<Option<(&'a [u8], bool)>, StorageError> {
+        let mut reader = self.clone();
+        reader.read_event(|_, _| Ok(())).map(|()| reader.request)
     }
 
     /// Visits the key and the encoded row of each change of the next event.

@@ -19,6 +19,8 @@ use super::request_record::decode_commit_time_ms;
 use super::row::Row;
 
 pub const KEY_PREFIX_BYTES: usize = 13;
+/// The rows that a scan of a purge's index requests from partitions at once.
+const INDEXED_READ_AHEAD_COUNT: usize = 64;
 
 /// A store key, or the suffix of one.
 pub type StoreKey = SmallVec<[u8; 96]>;
@@ -52,33 +54,76 @@ pub enum Section {
     /// Suffix: the [`PurgeId`], then the key of a row that was written into a remaining range of that purge. The value begins
     /// like a row, and has its deadline. A record may outlive its row.
     PurgeIndex,
+    /// `Rows` in the [alternate slot](super::buffers).
+    AlternateRows,
+    /// The same for `PurgeIndex`.
+    AlternatePurgeIndex,
+    /// No suffix. The value is the [`PartitionMap`](kuroshio_proto::PartitionMap).
+    PartitionMap,
+    /// The same as `AlternateRows` for `PermanentRequests`.
+    AlternatePermanentRequests,
+    /// The same for `Deadlines`.
+    AlternateDeadlines,
+    /// Only in entries: directs the later writes of the partitioned sections to a buffer. Suffix: its slot.
+    BufferSlot,
 }
 
 impl Section {
+    /// The sections that a large database keeps in buffers and partitions, in key order.
+    pub const PARTITIONED: [Self; 4] =
+        [Self::Rows, Self::PermanentRequests, Self::Deadlines, Self::PurgeIndex];
     /// The sections that the deletion of a database empties. The records of UUIDv7s remain until they are
     /// trimmed, so that a late retry is not executed in a database that is created again.
-    pub const CLEARED_BY_DELETION: [Self; 5] =
-        [Self::Rows, Self::Feed, Self::PermanentRequests, Self::Deadlines, Self::PurgeIndex];
+    pub const CLEARED_BY_DELETION: [Self; 10] = [
+        Self::Rows,
+        Self::Feed,
+        Self::PermanentRequests,
+        Self::Deadlines,
+        Self::PurgeIndex,
+        Self::AlternateRows,
+        Self::AlternatePurgeIndex,
+        Self::PartitionMap,
+        Self::AlternatePermanentRequests,
+        Self::AlternateDeadlines,
+    ];
     /// The sections that a move copies, in key order.
-    pub const COPIED_BY_MOVE: [Self; 6] = [
+    pub const COPIED_BY_MOVE: [Self; 11] = [
         Self::Rows,
         Self::Feed,
         Self::TimedRequests,
         Self::PermanentRequests,
         Self::Deadlines,
         Self::PurgeIndex,
+        Self::AlternateRows,
+        Self::AlternatePurgeIndex,
+        Self::PartitionMap,
+        Self::AlternatePermanentRequests,
+        Self::AlternateDeadlines,
     ];
+
+    /// Returns the key of the base, in a partition, of the record of this partitioned section at `suffix`.
+    pub fn build_base_key(self, suffix: &[u8]) -> Key {
+        Key([&[self as u8], suffix].concat().into())
+    }
 
     pub fn get_table(self) -> Table {
         match self {
             Self::Descriptor => Table::Metadata,
-            Self::Rows | Self::PurgeIndex => Table::Data,
+            Self::Rows
+            | Self::PurgeIndex
+            | Self::AlternateRows
+            | Self::AlternatePurgeIndex
+            | Self::PartitionMap => Table::Data,
             Self::Feed | Self::TimedRequests | Self::MoveLog | Self::FeedTrim | Self::RequestTrim => {
                 Table::History
             }
-            Self::PermanentRequests | Self::TokenFences | Self::Deadlines | Self::DeadlineRemoval => {
-                Table::Requests
-            }
+            Self::PermanentRequests
+            | Self::TokenFences
+            | Self::Deadlines
+            | Self::DeadlineRemoval
+            | Self::AlternatePermanentRequests
+            | Self::AlternateDeadlines
+            | Self::BufferSlot => Table::Requests,
         }
     }
 }
@@ -139,7 +184,7 @@ pub fn split_suffix(suffix: &[u8]) -> Result<(u64, &[u8]), StorageError> {
 }
 
 /// The result of visiting one record.
-pub type Visit = Result<ControlFlow<()>, StorageError>;
+pub type Visit = Result<ControlFlow<()>, ReadError>;
 
 /// The time and the purges by which the scans of one task judge rows, and the expired rows that they may pass together.
 pub struct ScanAllowance<'a> {
@@ -167,6 +212,15 @@ pub struct StoreView<'a> {
 impl StoreView<'_> {
     pub fn get_record(self, section: Section, suffix: &[u8]) -> Result<Option<Bytes>, ReadError> {
         self.snapshot.get_value(section.get_table(), &self.key_space.build_key(section, suffix), self.mode)
+    }
+
+    /// Makes the snapshot request from the partitions all records at `suffixes` that it lacks.
+    pub fn request_records<'k>(
+        self,
+        section: Section,
+        suffixes: impl IntoIterator<Item = &'k [u8]>,
+    ) -> Result<(), ReadError> {
+        suffixes.into_iter().try_for_each(|suffix| ignore_missing_base(self.get_record(section, suffix)))
     }
 
     /// Visits the suffix and value of the records from `start` to `end`, or to the end of the section.
@@ -259,15 +313,22 @@ impl StoreView<'_> {
             passed_row_count: &allowance.passed_row_count,
         };
         let (prefix_bytes, mut result) = (scan.start.len() - range.start.len(), Ok(()));
+        let mut requested_count = 0;
         let end = self.snapshot.scan_live_rows(scan, &mut |key, record| {
             let key = &key[prefix_bytes..];
             let visit = match purge.map(|_| self.get_record(Section::Rows, key)) {
                 None => visitor(key, record),
-                Some(Ok(row)) => row.map_or(Ok(ControlFlow::Continue(())), |record| visitor(key, &record)),
-                Some(Err(error)) => {
-                    result = Err(error);
-                    return ControlFlow::Break(());
+                // The next rows are requested in the same round.
+                Some(row) if result.is_err() || row == Err(ReadError::NeedsBase) => {
+                    (result, requested_count) = (Err(ReadError::NeedsBase), requested_count + 1);
+                    Ok(if requested_count < INDEXED_READ_AHEAD_COUNT {
+                        ControlFlow::Continue(())
+                    } else {
+                        ControlFlow::Break(())
+                    })
                 }
+                Some(Ok(row)) => row.map_or(Ok(ControlFlow::Continue(())), |record| visitor(key, &record)),
+                Some(Err(error)) => Err(error),
             };
             break_at_error(visit, &mut result)
         })?;
@@ -311,9 +372,17 @@ impl StoreView<'_> {
     }
 }
 
+/// Discards the result of a read whose only purpose is to make its snapshot request records.
+pub fn ignore_missing_base<T>(result: Result<T, ReadError>) -> Result<(), ReadError> {
+    match result {
+        Ok(_) | Err(ReadError::NeedsBase) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
 fn break_at_error(visit: Visit, result: &mut Result<(), ReadError>) -> ControlFlow<()> {
     visit.unwrap_or_else(|error| {
-        *result = Err(error.into());
+        *result = Err(error);
         ControlFlow::Break(())
     })
 }
@@ -322,6 +391,6 @@ fn break_at_error(visit: Visit, result: &mut Result<(), ReadError>) -> ControlFl
 pub fn convert_blocking_error(error: ReadError) -> StorageError {
     match error {
         ReadError::Storage(error) => error,
-        ReadError::NotCached => StorageError::Io("a blocking read failed with NotCached".to_owned()),
+        error => StorageError::Io(format!("a blocking read failed: {error}")),
     }
 }

@@ -4,7 +4,9 @@
 //! follower applies an entry without copying it. Input has passed the checksum of the log or the store, so what does
 //! not decode was written by another version, and is a [`StorageError::UnsupportedFormat`].
 
+pub mod buffers;
 pub mod descriptor;
+mod descriptor_encoding;
 pub mod entry;
 pub mod erasure;
 pub mod feed_record;
@@ -43,6 +45,7 @@ fn measure_slice(size_bytes: usize) -> usize {
 }
 
 /// The undecoded remainder of a record.
+#[derive(Clone)]
 struct Reader<'a>(&'a [u8]);
 
 impl<'a> Reader<'a> {

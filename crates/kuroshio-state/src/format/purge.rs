@@ -61,6 +61,7 @@ pub struct Purge {
 }
 
 /// What one maintenance run has removed of a purge.
+#[derive(Clone)]
 pub enum PurgeProgress {
     /// The purged rows before this key.
     Rows(Key),

@@ -5,6 +5,7 @@ use kuroshio_proto::{Entry, Key, Value, Versionstamp, codec};
 use kuroshio_storage::{ReadError, StorageError};
 
 use super::Reader;
+use super::buffers::MARKER;
 use super::layout::{Section, StoreView};
 
 /// The size that a row adds to its key and value in the size quota.
@@ -112,8 +113,12 @@ impl Row {
         Ok(Self { value: RowValue::Loaded(value), versionstamp, expires_at_ms })
     }
 
-    /// A malformed record has no deadline, so that its reader reports the error.
+    /// A malformed record has no deadline, so that its reader reports the error. A marker has always expired, so that the
+    /// store skips runs of them.
     pub fn decode_deadline_ms(record: &[u8]) -> Option<u64> {
+        if record == MARKER {
+            return Some(0);
+        }
         Reader(record).read_value::<(Versionstamp, Option<u64>)>().ok()?.1
     }
 
