@@ -3,18 +3,21 @@
 use std::time::Duration;
 
 use kuroshio_proto::{
-    Bounds, Bundle, Check, CounterOperation, Entry, Expiry, Key, KeyPart, KeyRange, Member, Mutation,
-    PatchOperation, RangeToken, ScoreMode, Value, Versionstamp,
+    Bounds, Bundle, Check, ComputedField, CounterOperation, Entry, Expiry, JsonText, Key, KeyPart, KeyRange,
+    Member, Mutation, PatchOperation, RangeToken, Scope, ScoreMode, Value, Versionstamp,
 };
 
 /// Builds a [`Bundle`]. All checks are evaluated first, then the mutations apply in order.
 #[must_use]
 #[derive(Debug, Clone, Default)]
-pub struct BundleBuilder(Bundle);
+pub struct BundleBuilder {
+    bundle: Bundle,
+    scope: Scope,
+}
 
 impl From<BundleBuilder> for Bundle {
     fn from(builder: BundleBuilder) -> Self {
-        builder.0
+        builder.bundle.attach_scope(builder.scope)
     }
 }
 
@@ -34,13 +37,13 @@ impl BundleBuilder {
 
     /// Appends any check.
     pub fn append_check(mut self, check: Check) -> Self {
-        self.0.checks.push(check);
+        self.bundle.checks.push(check);
         self
     }
 
     /// Appends any mutation.
     pub fn append_mutation(mut self, mutation: Mutation) -> Self {
-        self.0.mutations.push(mutation);
+        self.bundle.mutations.push(mutation);
         self
     }
 
@@ -157,6 +160,73 @@ impl BundleBuilder {
     /// Removes the first `count` entries under `prefix`, which are the result. Fewer reject the bundle.
     pub fn pop_entries(self, prefix: Key, count: u32) -> Self {
         self.append_mutation(Mutation::Pop { prefix, count, min_count: count, into: None })
+    }
+}
+
+/// Expressions are written in a subset of CEL, and see the state before the bundle. Each source is `'static`, so that no input
+/// of a user becomes code: pass data with [`Self::bind_parameter`].
+///
+/// ```
+/// use kuroshio_client::{BundleBuilder, ComputedField, key};
+///
+/// let gift = BundleBuilder::new()
+///     .bind_row("sender", key!["gems", 7])
+///     .bind_parameter("limit", 50)
+///     .define_variable("gift", "math.least(limit, sender)")
+///     .check_expression("gift > 0")
+///     .add_to_counter(key!["gems", 7], 0)
+///     .with_computed_field(ComputedField::Amount, "-gift")
+///     .add_to_counter(key!["gems", 8], 0)
+///     .with_computed_field(ComputedField::Amount, "gift")
+///     .return_value(ComputedField::Int, "gift");
+/// ```
+impl BundleBuilder {
+    /// Gives the value of `key` a name. An absent key is `null`.
+    pub fn bind_row(mut self, name: impl Into<String>, key: Key) -> Self {
+        self.scope.rows.push((name.into(), key));
+        self
+    }
+
+    /// Gives a JSON value a name. It is data, and never parsed as an expression.
+    pub fn bind_parameter(mut self, name: impl Into<String>, value: impl Into<JsonText>) -> Self {
+        self.scope.parameters.push((name.into(), value.into()));
+        self
+    }
+
+    /// Gives the value of an expression a name, which later variables can use too.
+    pub fn define_variable(mut self, name: impl Into<String>, source: &'static str) -> Self {
+        self.scope.definitions.push((name.into(), source.into()));
+        self
+    }
+
+    /// Requires the expression to be true.
+    pub fn check_expression(self, source: &'static str) -> Self {
+        self.append_check(Check::Expression(source.into()))
+    }
+
+    /// Writes nothing. The result is the value of the expression, as the `Int`, `String`, `Json` or `Copy` that `field` names.
+    pub fn return_value(self, field: ComputedField, source: &'static str) -> Self {
+        self.append_mutation(Mutation::Return { value: 0.into() }).with_computed_field(field, source)
+    }
+
+    /// Skips the last mutation unless the expression is true. It replaces an earlier condition.
+    ///
+    /// # Panics
+    /// If there is no mutation.
+    pub fn with_condition(mut self, source: &'static str) -> Self {
+        let mutation = self.bundle.mutations.pop().expect("with_condition must follow a mutation");
+        self.append_mutation(mutation.attach_expressions(Some(source.into()), []))
+    }
+
+    /// Computes `field` of the last mutation. The expression replaces its value, amount or score, or extends its key.
+    ///
+    /// # Panics
+    /// If there is no mutation.
+    pub fn with_computed_field(mut self, field: ComputedField, source: &'static str) -> Self {
+        let mut mutation = self.bundle.mutations.pop().expect("with_computed_field must follow a mutation");
+        // The commit reports a field that the mutation lacks.
+        mutation.clear_operand(field);
+        self.append_mutation(mutation.attach_expressions(None, [(field, source.into())]))
     }
 }
 

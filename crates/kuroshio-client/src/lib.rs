@@ -58,11 +58,12 @@ pub use dispatcher::ClientMetrics;
 pub use kuroshio_grpc::EncodedChanges;
 pub use kuroshio_proto::{
     BigInt, Bounds, Bundle, Change, ChangesRequest, ChangesResponse, Check, Commit, CommitReadResult,
-    Consistency, CounterOperation, DatabaseSettings, Entry, Expiry, FailedCheck, FeedEvent, FeedFilter,
-    FeedPosition, HistoryId, InvalidRequest, JsonText, Key, KeyPart, KeyRange, Member, Mutation,
-    MutationResult, Outcome, PatchAction, PatchOperation, RangeRead, RangeResult, RangeToken, RankRead,
-    RankResult, RankSelector, ReadRequest, ReadResponse, Rejection, RejectionReason, RequestError, RequestId,
-    ScoreMode, Standing, Unknown, UnknownReason, Value, Versionstamp, key, limits,
+    ComputedField, Consistency, CounterOperation, DatabaseSettings, Entry, Expiry, ExpressionError,
+    ExpressionFailure, ExpressionLocation, FailedCheck, FeedEvent, FeedFilter, FeedPosition, HistoryId,
+    InvalidRequest, JsonText, Key, KeyPart, KeyRange, Member, Mutation, MutationResult, Outcome, PatchAction,
+    PatchOperation, RangeRead, RangeResult, RangeToken, RankRead, RankResult, RankSelector, ReadRequest,
+    ReadResponse, Rejection, RejectionReason, RequestError, RequestId, ScoreMode, Standing, Unknown,
+    UnknownReason, Value, Versionstamp, key, limits,
 };
 pub use outcome::{CommitOutcome, NotCommitted};
 pub use plaintext::is_remote_plaintext_url;

@@ -1,10 +1,11 @@
 //! Conversions of bundles.
 
 use kuroshio_proto::{
-    Bounds, Bundle, Check, CounterOperation, Expiry, InvalidRequest, Key, Mutation, Operation, ReadRequest,
-    RequestId, Value, Versionstamp,
+    Bounds, Bundle, Check, CounterOperation, Expiry, Expression, InvalidRequest, Key, Mutation, Operation,
+    ReadRequest, RequestId, Value, Versionstamp,
 };
 
+use crate::expression::encode_expression;
 use crate::ranked_set::{encode_member, encode_score_mode, parse_score_mode};
 use crate::v1::{self, check, counter_update, expiry, mutation};
 use crate::value::{encode_versionstamp, parse_client_value, parse_key, parse_range};
@@ -12,27 +13,31 @@ use crate::{DatabaseOperation, convert_list, parse_list, require_field};
 
 impl v1::CommitRequest {
     /// Addresses `bundle` to `database`.
-    pub fn new(database: String, request_id: &RequestId, bundle: Bundle) -> Self {
-        Self {
+    pub fn new(database: String, request_id: &RequestId, mut bundle: Bundle) -> Self {
+        let scope = bundle.take_scope();
+        let mut request = Self {
             database,
             request_id: request_id.to_string(),
             checks: convert_list(bundle.checks),
             mutations: convert_list(bundle.mutations),
-            incarnation: None,
-            read: None,
-        }
+            ..Self::default()
+        };
+        request.add_scope(scope);
+        request
     }
 }
 
 impl TryFrom<v1::CommitRequest> for DatabaseOperation {
     type Error = InvalidRequest;
 
-    fn try_from(request: v1::CommitRequest) -> Result<Self, InvalidRequest> {
+    fn try_from(mut request: v1::CommitRequest) -> Result<Self, InvalidRequest> {
         let request_id = request.request_id.parse()?;
+        let scope = request.take_scope().map_err(InvalidRequest::mark_inconclusive)?;
         let bundle = Bundle {
             checks: parse_list(request.checks, "checks", Check::try_from)?,
             mutations: parse_list(request.mutations, "mutations", Mutation::try_from)?,
-        };
+        }
+        .attach_scope(scope);
         bundle.validate_limits()?;
         let read = request.read.map(ReadRequest::try_from).transpose()?;
         Ok(Self {
@@ -61,6 +66,9 @@ impl From<Check> for v1::Check {
             Check::CountAtMost { range, count } => {
                 Kind::CountAtMost(v1::CountCheck { range: Some(range.into()), count })
             }
+            Check::Expression(expression) => Kind::Expression(encode_expression(expression)),
+            // It is valid only as the last check, which the request holds in other fields.
+            Check::Scope(_) => return Self { kind: None },
         };
         Self { kind: Some(kind) }
     }
@@ -82,6 +90,7 @@ impl TryFrom<v1::Check> for Check {
             Kind::Counter(v1::CounterCheck { key, at_least, at_most }) => {
                 Self::Counter { key: parse_key(key)?, at_least, at_most }
             }
+            Kind::Expression(source) => Self::Expression(Expression::Source(source)),
             Kind::RangeUnchanged(token) => Self::RangeUnchanged(token.try_into()?),
             Kind::CountAtMost(check) => {
                 Self::CountAtMost { range: parse_range(check.range)?, count: check.count }
@@ -136,17 +145,26 @@ impl From<Mutation> for v1::Mutation {
             Mutation::SetVersionstamped { prefix, value, expiry } => {
                 Kind::SetVersionstamped(build_write(prefix, value, expiry))
             }
+            Mutation::Return { .. } => Kind::ReturnValue(v1::Empty {}),
+            Mutation::Computed(computed) => {
+                return Self {
+                    condition: computed.condition.map(encode_expression),
+                    computed_fields: convert_list(computed.fields),
+                    ..computed.template.into()
+                };
+            }
         };
-        Self { kind: Some(kind) }
+        Self { kind: Some(kind), ..Self::default() }
     }
 }
 
-impl TryFrom<v1::Mutation> for Mutation {
+impl TryFrom<mutation::Kind> for Mutation {
     type Error = InvalidRequest;
 
-    fn try_from(mutation: v1::Mutation) -> Result<Self, InvalidRequest> {
+    fn try_from(kind: mutation::Kind) -> Result<Self, InvalidRequest> {
         use mutation::Kind;
-        Ok(match require_field(mutation.kind, "kind")? {
+        Ok(match kind {
+            Kind::ReturnValue(_) => Self::Return { value: Value::Int(0) },
             Kind::Set(write) => {
                 let (key, value, expiry) = parse_write(write)?;
                 Self::Set { key, value, expiry }
@@ -252,6 +270,12 @@ impl From<counter_update::Operation> for CounterOperation {
 impl From<v1::EraseRequest> for v1::CommitRequest {
     fn from(v1::EraseRequest { database, request_id, range, incarnation }: v1::EraseRequest) -> Self {
         let kind = Some(v1::mutation::Kind::Erase(v1::Erasure { range, before_sequence: None }));
-        Self { database, request_id, incarnation, mutations: vec![v1::Mutation { kind }], ..Self::default() }
+        Self {
+            database,
+            request_id,
+            incarnation,
+            mutations: vec![v1::Mutation { kind, ..Default::default() }],
+            ..Self::default()
+        }
     }
 }

@@ -5,13 +5,15 @@
 //! of requests validate everything that the data model assumes: required fields, tuple keys, canonical JSON
 //! and the limits of the protocol.
 
-/// Defines both conversions between an enum of the data model and the protobuf enum of the same name.
+/// Defines both conversions between an enum of the data model and the protobuf enum of the same name. The caller
+/// converts the details of the variants after the `;`.
 macro_rules! convert_enumeration {
-    ($name:ident { $($variant:ident,)* }) => {
+    ($name:ident { $($variant:ident,)* $(; $($detailed_variant:ident,)*)? }) => {
         impl From<$name> for v1::$name {
             fn from(value: $name) -> Self {
                 match value {
                     $($name::$variant => Self::$variant,)*
+                    $($($name::$detailed_variant(_) => Self::$detailed_variant,)*)?
                 }
             }
         }
@@ -19,7 +21,7 @@ macro_rules! convert_enumeration {
         impl v1::$name {
             fn convert_to_model(self) -> Option<$name> {
                 match self {
-                    Self::Unspecified => None,
+                    Self::Unspecified $($(| Self::$detailed_variant)*)? => None,
                     $(Self::$variant => Some($name::$variant),)*
                 }
             }
@@ -31,6 +33,7 @@ mod admin;
 mod bundle;
 mod decode;
 mod error;
+mod expression;
 mod feed;
 mod outcome;
 mod patch;

@@ -1,8 +1,8 @@
 //! Conversions of outcomes.
 
 use kuroshio_proto::{
-    Commit, Entry, FailedCheck, InvalidRequest, Key, MutationResult, Outcome, OutcomeReply, Rejection,
-    RejectionReason, RequestError, Versionstamp,
+    Commit, Entry, ExpressionError, ExpressionFailure, FailedCheck, InvalidRequest, Key, MutationResult,
+    Outcome, OutcomeReply, Rejection, RejectionReason, RequestError, Versionstamp,
 };
 
 use crate::v1::{self, mutation_result::Kind, outcome::Status};
@@ -20,7 +20,43 @@ convert_enumeration!(RejectionReason {
     ResultTooLarge,
     KeyExists,
     PatchFailed,
+    ; ExpressionFailed,
 });
+
+convert_enumeration!(ExpressionError {
+    WrongType,
+    NoSuchField,
+    Overflow,
+    DivisionByZero,
+    TooLarge,
+    InvalidOperand,
+});
+
+impl From<Rejection> for v1::NotCommitted {
+    fn from(rejection: Rejection) -> Self {
+        let mut message = Self {
+            reason: v1::RejectionReason::from(rejection.reason).into(),
+            mutation_index: rejection.mutation_index,
+            failed_checks: convert_list(rejection.failed_checks),
+            ..Self::default()
+        };
+        if let RejectionReason::ExpressionFailed(ExpressionFailure { location, error }) = rejection.reason {
+            message.expression = location.to_string();
+            message.set_expression_error(error.into());
+        }
+        message
+    }
+}
+
+fn parse_reason(rejection: &v1::NotCommitted) -> Result<RejectionReason, InvalidRequest> {
+    match rejection.reason() {
+        v1::RejectionReason::ExpressionFailed => Ok(RejectionReason::ExpressionFailed(ExpressionFailure {
+            location: rejection.expression.parse()?,
+            error: require_field(rejection.expression_error().convert_to_model(), "expression_error")?,
+        })),
+        reason => require_field(reason.convert_to_model(), "reason"),
+    }
+}
 
 impl From<Outcome> for v1::Outcome {
     fn from(outcome: Outcome) -> Self {
@@ -31,11 +67,7 @@ impl From<Outcome> for v1::Outcome {
                 versionstamp: encode_versionstamp(commit.versionstamp),
                 results: convert_list(commit.results),
             }),
-            Outcome::NotCommitted(rejection) => Status::NotCommitted(v1::NotCommitted {
-                reason: v1::RejectionReason::from(rejection.reason).into(),
-                mutation_index: rejection.mutation_index,
-                failed_checks: convert_list(rejection.failed_checks),
-            }),
+            Outcome::NotCommitted(rejection) => Status::NotCommitted(rejection.into()),
         };
         Self { sequence, time_ms, status: Some(status), read: None, read_error: None, erased }
     }
@@ -78,7 +110,7 @@ impl TryFrom<v1::Outcome> for Outcome {
             Status::NotCommitted(rejection) => Self::NotCommitted(Rejection {
                 sequence: outcome.sequence,
                 time_ms: outcome.time_ms,
-                reason: require_field(rejection.reason().convert_to_model(), "reason")?,
+                reason: parse_reason(&rejection)?,
                 mutation_index: rejection.mutation_index,
                 failed_checks: parse_list(rejection.failed_checks, "failed_checks", |check| {
                     Ok(FailedCheck {
@@ -103,6 +135,7 @@ impl From<MutationResult> for v1::MutationResult {
         let erased = result.is_erased();
         let kind = match result {
             MutationResult::Empty | MutationResult::Erased => None,
+            MutationResult::Skipped => Some(Kind::Skipped(v1::Empty {})),
             MutationResult::Score(score) => Some(Kind::Score(score)),
             MutationResult::Value(value) => Some(Kind::Value(value.into())),
             MutationResult::Key(key) => Some(Kind::Key(key.0)),
@@ -121,6 +154,7 @@ impl TryFrom<v1::MutationResult> for MutationResult {
         Ok(match result.kind {
             None if result.erased => Self::Erased,
             None => Self::Empty,
+            Some(Kind::Skipped(_)) => Self::Skipped,
             Some(Kind::Score(score)) => Self::Score(score),
             Some(Kind::Value(value)) => Self::Value(value.try_into()?),
             Some(Kind::Key(key)) => Self::Key(Key(key)),

@@ -190,7 +190,10 @@ fn invalid_requests_name_their_cause() {
         (v1::CommitRequest { checks: vec![raw_check.into()], ..valid.clone() }, "checks[0].key"),
         (v1::CommitRequest { checks: vec![short_check], ..valid.clone() }, "checks[0].versionstamp has 0"),
         (
-            v1::CommitRequest { mutations: vec![v1::Mutation { kind: Some(empty_set) }], ..valid.clone() },
+            v1::CommitRequest {
+                mutations: vec![v1::Mutation { kind: Some(empty_set), ..Default::default() }],
+                ..valid.clone()
+            },
             "[0].value",
         ),
         (

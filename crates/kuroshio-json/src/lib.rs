@@ -7,6 +7,7 @@
 mod bundle;
 mod error;
 mod escapes;
+mod expression;
 mod feed;
 mod key;
 mod masked_json;

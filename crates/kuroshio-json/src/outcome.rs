@@ -1,6 +1,6 @@
 //! The recorded outcome of a bundle.
 
-use kuroshio_proto::{CommitReadResult, FailedCheck, MutationResult, Outcome, RangeRead};
+use kuroshio_proto::{CommitReadResult, FailedCheck, MutationResult, Outcome, RangeRead, RejectionReason};
 
 use crate::{ErrorReply, ObjectWriter, ReadReply, ToJson, write_object};
 
@@ -46,7 +46,14 @@ fn write_outcome_fields(outcome: &Outcome, object: &mut ObjectWriter) {
             object.add_field("status", "not_committed");
             object.add_field("sequence", &rejection.sequence);
             object.add_field("time_ms", &rejection.time_ms);
-            object.add_serialized_field("reason", &rejection.reason);
+            match rejection.reason {
+                RejectionReason::ExpressionFailed(failure) => {
+                    object.add_field("reason", "expression_failed");
+                    object.add_field("expression", &failure.location.to_string());
+                    object.add_serialized_field("error", &failure.error);
+                }
+                reason => object.add_serialized_field("reason", &reason),
+            }
             object.add_optional_field("mutation_index", &rejection.mutation_index);
             object.add_field("failed_checks", &rejection.failed_checks);
         }
@@ -63,6 +70,7 @@ impl ToJson for MutationResult {
         write_object(output, |object| {
             match self {
                 Self::Empty | Self::Erased => {}
+                Self::Skipped => object.add_field("skipped", &true),
                 Self::Value(value) => object.add_field("value", value),
                 Self::Key(key) => object.add_field("key", key),
                 Self::Score(score) => object.add_field("score", score),

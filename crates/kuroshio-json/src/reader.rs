@@ -9,10 +9,11 @@
 use std::borrow::Cow;
 use std::fmt::{self, Display};
 
+use kuroshio_proto::limits::MAX_NAME_BYTES;
 use kuroshio_proto::{InvalidRequest, canonicalize_json_number};
 
 use crate::MaskedJson;
-use crate::split::{Member, Text, split_object, visit_array};
+use crate::split::{Member, Text, split_object, split_one_level, visit_array};
 
 /// A type that has a JSON form in requests.
 pub trait FromJson: Sized {
@@ -79,7 +80,7 @@ impl<'a> Element<'a> {
         Self { text: member.text, members: member.members.as_deref(), path, meter }
     }
 
-    fn reserve_bytes(&self, size_bytes: usize) -> Result<(), InvalidRequest> {
+    pub(crate) fn reserve_bytes(&self, size_bytes: usize) -> Result<(), InvalidRequest> {
         let describe_refusal = || describe_form_error(format!("{} exceeds the free memory", self.path));
         (self.meter)(size_bytes).then_some(()).ok_or_else(describe_refusal)
     }
@@ -161,9 +162,7 @@ impl<'a> Element<'a> {
             }
             visit_element(Element::from_member(member, Path::Index(&self.path, index), self.meter))
         };
-        if self.text.len() > MAX_UNMETERED_COPY_BYTES && MaskedJson::needs_copy(self.text) {
-            self.reserve_bytes(self.text.len())?;
-        }
+        self.reserve_masked_copy()?;
         match self.members {
             Some(members) => members.iter().enumerate().try_for_each(visit_member),
             None => visit_array(self.text, &mut visit_member)
@@ -174,16 +173,51 @@ impl<'a> Element<'a> {
     /// Converts each element of an array of at most `max_count` elements.
     pub fn parse_array<T: FromJson>(&self, max_count: usize) -> Result<Vec<T>, InvalidRequest> {
         let mut elements = Vec::new();
-        self.visit_elements(max_count, |element| element.append_to(&mut elements))?;
+        self.visit_elements(max_count, |element| element.append_to(&mut elements, T::from_json))?;
         Ok(elements)
     }
 
-    /// Converts this element of an array, and appends it to the earlier `elements`.
-    pub(crate) fn append_to<T: FromJson>(self, elements: &mut Vec<T>) -> Result<(), InvalidRequest> {
+    /// Converts each field of an object of at most `max_count` fields, whose names the client has chosen.
+    pub(crate) fn parse_map<T: FromJson>(
+        &self,
+        max_count: usize,
+    ) -> Result<Vec<(String, T)>, InvalidRequest> {
+        if !self.text.starts_with('{') {
+            return Err(self.describe_mismatch("a JSON object"));
+        }
+        self.reserve_masked_copy()?;
+        let fields =
+            split_one_level(self.text, max_count + 1).map_err(|error| self.describe_syntax_error(error))?;
+        if fields.len() > max_count {
+            return Err(InvalidRequest::new_too_large(format!(
+                "{} has more than {max_count} fields",
+                self.path
+            )));
+        }
+        let mut pairs = Vec::new();
+        for field in &fields {
+            let name = &field.name[..field.name.floor_char_boundary(MAX_NAME_BYTES)];
+            Element::from_member(field, Path::Field(&self.path, name), self.meter)
+                .append_to(&mut pairs, |value| Ok((field.name.to_string(), T::from_json(value)?)))?;
+        }
+        Ok(pairs)
+    }
+
+    fn reserve_masked_copy(&self) -> Result<(), InvalidRequest> {
+        let is_metered = self.text.len() > MAX_UNMETERED_COPY_BYTES && MaskedJson::needs_copy(self.text);
+        if is_metered { self.reserve_bytes(self.text.len()) } else { Ok(()) }
+    }
+
+    /// Converts this element of an array with `parse`, and appends it to the earlier `elements`.
+    pub(crate) fn append_to<T>(
+        self,
+        elements: &mut Vec<T>,
+        parse: impl FnOnce(Self) -> Result<T, InvalidRequest>,
+    ) -> Result<(), InvalidRequest> {
         let added_count = if elements.len() == elements.capacity() { elements.len().max(2) } else { 0 };
         self.reserve_bytes(added_count * size_of::<T>() + ELEMENT_OVERHEAD_BYTES)?;
         elements.reserve_exact(added_count);
-        elements.push(T::from_json(self)?);
+        elements.push(parse(self)?);
         Ok(())
     }
 }
@@ -210,6 +244,29 @@ impl Object<'_> {
                 return Err(self.describe_error(format!("has the duplicate field `{name}`")));
             }
         }
+        Ok(())
+    }
+
+    /// Hides the first field `name`, which the caller has converted. A second one remains, as an unknown field.
+    pub(crate) fn remove_field(&mut self, name: &str) {
+        if let Some(index) = self.fields.iter().position(|field| field.name == name) {
+            self.fields.to_mut().remove(index);
+        }
+    }
+
+    /// Adds the field `name` with the value `text`, in place of the `computed_field`.
+    pub(crate) fn add_placeholder(
+        &mut self,
+        name: &'static str,
+        text: &'static str,
+        computed_field: impl Display,
+    ) -> Result<(), InvalidRequest> {
+        if self.find_field(name).is_some() {
+            return Err(
+                self.describe_error(format_args!("has both `{name}` and `{computed_field}`, expected one"))
+            );
+        }
+        self.fields.to_mut().push(Member { name: name.into(), text, members: None });
         Ok(())
     }
 

@@ -34,23 +34,30 @@ pub struct Member<'a> {
 /// Returns the fields of the object `text`. More than `MAX_FIELD_COUNT` are omitted: so many include an unknown
 /// or duplicate one, which the caller refuses.
 pub fn split_object(text: &str) -> serde_json::Result<Vec<Member<'_>>> {
-    split_along_path(text, BULK_PATH).or_else(|_| {
-        let masked = MaskedJson::new(text);
-        let fields = split_along_path(masked.get_text(), &[])?.into_iter().map(|field| {
-            let name = match field.name {
-                Cow::Borrowed(name) => masked.get_original(name).into(),
-                // A name with `$` or `#` is unknown to the API, so the mask changes only its error message.
-                Cow::Owned(name) => name.into(),
-            };
-            Member { name, text: masked.get_original(field.text), members: None }
-        });
-        Ok(fields.collect())
-    })
+    split_along_path(text, BULK_PATH, MAX_FIELD_COUNT).or_else(|_| split_one_level(text, MAX_FIELD_COUNT))
 }
 
-fn split_along_path<'a>(text: &'a str, path: &'static [&'static str]) -> serde_json::Result<Vec<Member<'a>>> {
+/// Returns the first `max_field_count` fields of the object `text`, which may have any names and values.
+pub fn split_one_level(text: &str, max_field_count: usize) -> serde_json::Result<Vec<Member<'_>>> {
+    let masked = MaskedJson::new(text);
+    let fields = split_along_path(masked.get_text(), &[], max_field_count)?.into_iter().map(|field| {
+        let name = match field.name {
+            Cow::Borrowed(name) => masked.get_original(name).into(),
+            // A name with `$` or `#` is unknown to the API, so the mask changes only its error message.
+            Cow::Owned(name) => name.into(),
+        };
+        Member { name, text: masked.get_original(field.text), members: None }
+    });
+    Ok(fields.collect())
+}
+
+fn split_along_path<'a>(
+    text: &'a str,
+    path: &'static [&'static str],
+    max_field_count: usize,
+) -> serde_json::Result<Vec<Member<'a>>> {
     let mut deserializer = serde_json::Deserializer::from_str(text);
-    let object = deserializer.deserialize_map(Splitter { path, is_array: false })?;
+    let object = deserializer.deserialize_map(Splitter { path, is_array: false, max_field_count })?;
     deserializer.end().map(|()| object.members.unwrap_or_default())
 }
 
@@ -75,6 +82,7 @@ pub fn visit_array<E>(
 struct Splitter {
     path: &'static [&'static str],
     is_array: bool,
+    max_field_count: usize,
 }
 
 impl<'a> DeserializeSeed<'a> for Splitter {
@@ -98,11 +106,11 @@ impl<'a> Visitor<'a> for Splitter {
             let field = if self.path.first() == Some(&&*name) {
                 // Taking the path leaves a duplicate field unsplit, which bounds the memory.
                 let path = &std::mem::take(&mut self.path)[1..];
-                Member { name, ..map.next_value_seed(Self { path, is_array: !path.is_empty() })? }
+                Member { name, ..map.next_value_seed(Self { path, is_array: !path.is_empty(), ..self })? }
             } else {
                 Member { name, text: map.next_value::<&RawValue>()?.get(), members: None }
             };
-            if fields.len() < MAX_FIELD_COUNT {
+            if fields.len() < self.max_field_count {
                 fields.push(field);
             }
         }

@@ -5,6 +5,7 @@
 //! operation that lacks rows continues with those that it has, so that one round of fetches serves the whole bundle.
 
 mod claim;
+mod expression;
 mod lease_removal;
 mod patch;
 mod purge;
@@ -18,8 +19,8 @@ use kuroshio_proto::limits::{
     MAX_FAILED_CHECK_BYTES, MAX_KEY_BYTES, MAX_POP_COUNT, MAX_RANGE_KEY_COUNT, MAX_RESULT_BYTES,
 };
 use kuroshio_proto::{
-    Bundle, Check, Commit, Entry, Expiry, FailedCheck, Key, KeyRange, Mutation, MutationResult, Outcome,
-    Rejection, RejectionReason, Value, Versionstamp,
+    Bundle, Check, Commit, Entry, Expiry, ExpressionLocation, FailedCheck, Key, KeyRange, LoweredBundle,
+    Mutation, MutationResult, Outcome, Rejection, RejectionReason, Value, Versionstamp,
 };
 use kuroshio_state::format::lease_key::Leases;
 use kuroshio_state::format::purge::PurgeSet;
@@ -29,6 +30,8 @@ use kuroshio_state::format::stamped_key::build_stamped_key;
 use kuroshio_state::read::RangeDigest;
 use kuroshio_state::work::{OPERATION_NS, RANGE_ROW_NS};
 
+use self::expression::ExpressionResults;
+pub(crate) use self::expression::{EXPRESSION_BYTE_NS, needs_prediction};
 use self::lease_removal::LeaseRemoval;
 pub(crate) use self::ranked_set::compute_score;
 use self::set_protection::SetProtection;
@@ -63,6 +66,8 @@ pub(crate) enum Access<'a> {
     Range(RangeAccess),
     /// Keys that follow from the rows of a ranked set.
     RankedSet,
+    /// Keys that follow from the named rows.
+    ComputedKey,
 }
 
 /// Data that an evaluation needs and that is not in memory. It is empty if the evaluation only used up its slice.
@@ -135,6 +140,8 @@ pub(crate) struct Evaluation {
     pub purged_lease_ranges: Vec<KeyRange>,
     /// What a record upload records in place of `outcome`.
     pub restored_record: Option<Box<RequestRecord>>,
+    /// If the bundle has committed, its [`LoweredBundle::replacements`].
+    pub replacements: Vec<Option<Mutation>>,
 }
 
 impl Evaluation {
@@ -144,6 +151,8 @@ impl Evaluation {
         let measure_result = |result: &MutationResult| match result {
             MutationResult::Entries(entries) => entries.iter().map(measure_entry).sum(),
             MutationResult::Key(key) => key.len(),
+            MutationResult::Value(Value::Int(_)) => 0,
+            MutationResult::Value(value) => value.get_size_bytes(),
             _ => 0,
         };
         if let Some(record) = &self.restored_record {
@@ -190,9 +199,6 @@ impl Work {
 
     /// Visits every access that is known before evaluation.
     pub fn visit_accesses(&self, versionstamp: Versionstamp, mut visitor: impl FnMut(Access<'_>)) {
-        let access_range = |range: KeyRange, row_count: u32, needs_values| {
-            Access::Range(RangeAccess { range, row_count: row_count as usize, needs_values })
-        };
         let bundle = match self {
             Self::Bundle(bundle) => bundle,
             Self::Cancellation => return,
@@ -207,32 +213,15 @@ impl Work {
                 }
                 Check::RangeUnchanged(token) => access_range(token.range.clone(), 1, false),
                 Check::CountAtMost { range, .. } => access_range(range.clone(), 1, false),
+                Check::Expression(_) => continue,
+                Check::Scope(scope) => {
+                    scope.iter_row_keys().for_each(|key| visitor(Access::Key { key, needs_value: true }));
+                    continue;
+                }
             });
         }
         for (index, mutation) in bundle.mutations.iter().enumerate() {
-            let mut visit_key = |key: &Key| visitor(Access::Key { key, needs_value: false });
-            match mutation {
-                Mutation::Set { key, .. } | Mutation::Delete { key } | Mutation::Counter { key, .. } => {
-                    visit_key(key);
-                }
-                Mutation::Push { prefix, .. } => {
-                    visit_key(&build_stamped_key(prefix, versionstamp, Some(index)))
-                }
-                Mutation::SetVersionstamped { prefix, .. } => {
-                    visit_key(&build_stamped_key(prefix, versionstamp, None));
-                }
-                Mutation::Patch { key, .. } => visitor(Access::Key { key, needs_value: true }),
-                Mutation::SetScore { .. } | Mutation::RemoveScore { .. } => visitor(Access::RankedSet),
-                Mutation::DeleteRange { range } => visitor(access_range(range.clone(), 1, false)),
-                Mutation::PurgeRange { .. } | Mutation::Erase { .. } => {}
-                Mutation::Claim { prefix, count, .. } => {
-                    visitor(access_range(Leases::new(prefix).build_range(0, u64::MAX), *count, true));
-                    visitor(access_range(KeyRange::from_prefix(prefix), *count, true));
-                }
-                Mutation::Pop { prefix, count, .. } => {
-                    visitor(access_range(KeyRange::from_prefix(prefix), *count, true));
-                }
-            }
+            visit_mutation_accesses(mutation, index, versionstamp, &mut visitor);
         }
     }
 
@@ -266,6 +255,7 @@ impl Work {
             patched_bytes: 0,
             failed_checks: Vec::new(),
             mutation_index: None,
+            replacements: Vec::new(),
         };
         let results = match self {
             Self::Bundle(bundle) => transaction.execute_bundle(bundle),
@@ -288,6 +278,7 @@ impl Work {
                     relocation_bytes,
                     purged_lease_ranges: transaction.lease_removal.purged_ranges,
                     restored_record: None,
+                    replacements: transaction.replacements,
                 })
             }
             Err(Abort::Rejected(reason)) => {
@@ -308,9 +299,49 @@ impl Work {
                     relocation_bytes: 0,
                     purged_lease_ranges: Vec::new(),
                     restored_record: None,
+                    replacements: Vec::new(),
                 })
             }
             Err(Abort::Missing(missing)) => Err(missing),
+        }
+    }
+}
+
+fn access_range(range: KeyRange, row_count: u32, needs_values: bool) -> Access<'static> {
+    Access::Range(RangeAccess { range, row_count: row_count as usize, needs_values })
+}
+
+/// Visits the accesses of the mutation with `index` in the bundle that has `versionstamp`.
+#[inline]
+pub(crate) fn visit_mutation_accesses(
+    mutation: &Mutation,
+    index: usize,
+    versionstamp: Versionstamp,
+    visitor: &mut impl FnMut(Access<'_>),
+) {
+    let mut visit_key = |key: &Key| visitor(Access::Key { key, needs_value: false });
+    match mutation {
+        Mutation::Set { key, .. } | Mutation::Delete { key } | Mutation::Counter { key, .. } => {
+            visit_key(key);
+        }
+        Mutation::Push { prefix, .. } => visit_key(&build_stamped_key(prefix, versionstamp, Some(index))),
+        Mutation::SetVersionstamped { prefix, .. } => {
+            visit_key(&build_stamped_key(prefix, versionstamp, None));
+        }
+        Mutation::Patch { key, .. } => visitor(Access::Key { key, needs_value: true }),
+        Mutation::SetScore { .. } | Mutation::RemoveScore { .. } => visitor(Access::RankedSet),
+        Mutation::DeleteRange { range } => visitor(access_range(range.clone(), 1, false)),
+        Mutation::PurgeRange { .. } | Mutation::Erase { .. } | Mutation::Return { .. } => {}
+        Mutation::Computed(computed) if needs_prediction(computed) => visitor(Access::ComputedKey),
+        Mutation::Computed(computed) => {
+            visit_mutation_accesses(&computed.template, index, versionstamp, visitor)
+        }
+        Mutation::Claim { prefix, count, .. } => {
+            visitor(access_range(Leases::new(prefix).build_range(0, u64::MAX), *count, true));
+            visitor(access_range(KeyRange::from_prefix(prefix), *count, true));
+        }
+        Mutation::Pop { prefix, count, .. } => {
+            visitor(access_range(KeyRange::from_prefix(prefix), *count, true));
         }
     }
 }
@@ -358,14 +389,19 @@ struct Transaction<'a, S> {
     patched_bytes: usize,
     failed_checks: Vec<FailedCheck>,
     mutation_index: Option<u32>,
+    replacements: Vec<Option<Mutation>>,
 }
 
 impl<S: RowSource> Transaction<'_, S> {
     fn execute_bundle(&mut self, bundle: &Bundle) -> Result<Vec<MutationResult>, Abort> {
+        let ExpressionResults { false_checks, failure, replacements } = match bundle.get_scope() {
+            Some(scope) => self.evaluate_expressions(bundle, scope)?,
+            None => ExpressionResults::default(),
+        };
         let mut entry_bytes = 0;
         for (index, check) in bundle.checks.iter().enumerate() {
             self.scan_work.charge_work(OPERATION_NS / 2)?;
-            if !self.test_check(check)? {
+            if !self.test_check(check)? || false_checks.contains(&index) {
                 let entry = self.get_checked_entry(check)?;
                 entry_bytes +=
                     entry.as_ref().map_or(0, |entry| entry.key.len() + entry.value.get_size_bytes());
@@ -378,9 +414,25 @@ impl<S: RowSource> Transaction<'_, S> {
         if !self.failed_checks.is_empty() {
             return Err(RejectionReason::CheckFailed.into());
         }
+        if let Some(failure) = failure {
+            if let ExpressionLocation::Condition(index) | ExpressionLocation::Field(index, _) =
+                failure.location
+            {
+                self.mutation_index = Some(index);
+            }
+            return Err(RejectionReason::ExpressionFailed(failure).into());
+        }
+        let lowered = LoweredBundle { bundle, replacements: &replacements };
+        if !replacements.is_empty() {
+            self.require_computed_keys(lowered)?;
+        }
         self.set_protection.is_load = bundle.get_load_id().is_some();
         let mut results = Vec::with_capacity(bundle.mutations.len());
-        for (index, mutation) in bundle.mutations.iter().enumerate() {
+        for (index, mutation) in lowered.iter_mutations().enumerate() {
+            let Some(mutation) = mutation else {
+                results.push(MutationResult::Skipped);
+                continue;
+            };
             self.mutation_index = Some(index as u32);
             self.scan_work.charge_work(OPERATION_NS / 2)?;
             let earlier_change_bytes = self.size_change_bytes;
@@ -394,6 +446,7 @@ impl<S: RowSource> Transaction<'_, S> {
             }
         }
         self.verify_removals()?;
+        self.replacements = replacements;
         Ok(results)
     }
 
@@ -406,8 +459,10 @@ impl<S: RowSource> Transaction<'_, S> {
         Ok(())
     }
 
+    /// The caller has evaluated the expressions.
     fn test_check(&mut self, check: &Check) -> Result<bool, Abort> {
         Ok(match check {
+            Check::Expression(_) | Check::Scope(_) => true,
             Check::Versionstamp { key, expected } => {
                 self.get_live_row(key)?.map(|row| row.versionstamp) == *expected
             }
@@ -442,7 +497,9 @@ impl<S: RowSource> Transaction<'_, S> {
                 let row = self.get_live_row(key)?;
                 row.map(|row| row.to_entry(key).ok_or_else(|| Abort::for_missing_key(key, true))).transpose()
             }
-            Check::RangeUnchanged(_) | Check::CountAtMost { .. } => Ok(None),
+            Check::RangeUnchanged(_) | Check::CountAtMost { .. } | Check::Expression(_) | Check::Scope(_) => {
+                Ok(None)
+            }
         }
     }
 
@@ -464,6 +521,8 @@ impl<S: RowSource> Transaction<'_, S> {
             }
             Mutation::PurgeRange { range } => self.purge_range(range).map(|()| MutationResult::Empty),
             Mutation::Erase { .. } => Ok(MutationResult::Empty),
+            Mutation::Return { value } => Ok(MutationResult::Value(value.clone())),
+            Mutation::Computed(_) => unreachable!("mutations[{index}] must be lowered"),
             Mutation::Counter { key, operation, expiry } => {
                 self.prepare_key_write(key)?;
                 let row = self.get_live_row(key)?;

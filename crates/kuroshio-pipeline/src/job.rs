@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kuroshio_admission::Reservation;
 use kuroshio_proto::{
-    CheckpointStep, DatabaseId, FenceSet, Flow, Key, MoveStatus, ReadRequest, RequestClass, RequestId,
-    Response,
+    CheckpointStep, DatabaseId, FenceSet, Flow, Key, MoveStatus, ProtocolVersion, ReadRequest, RequestClass,
+    RequestId, Response,
 };
 use kuroshio_state::buffer_export::answer_checkpoint_step;
 use kuroshio_state::export::ChunkRead;
@@ -52,6 +52,7 @@ pub(crate) enum Task {
     DecodeUpload {
         chunks: Vec<Bytes>,
         sequence: u64,
+        cluster_version: ProtocolVersion,
         record: UploadedRecord,
     },
     EncodeEntry {
@@ -195,8 +196,8 @@ impl Task {
             }
             Self::Fetch { fetch, .. } => fetch.read_rows(view)?,
             Self::Preload(preload) => preload.fetch.read_rows(view)?,
-            Self::DecodeUpload { chunks, sequence, record } => {
-                *record = decode_chunks(std::mem::take(chunks), *sequence)
+            Self::DecodeUpload { chunks, sequence, cluster_version, record } => {
+                *record = decode_chunks(std::mem::take(chunks), *sequence, *cluster_version)
             }
             Self::EncodeEntry { draft, entry, .. } => *entry = std::mem::take(draft).encode_entry(),
             Self::FreeValues(values) => *values = Box::new(()),

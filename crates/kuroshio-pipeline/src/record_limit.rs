@@ -7,7 +7,9 @@
 //! is never exceeded: a request is refused unless its record fits with 66 KiB of entries, and a larger one that does not fit becomes
 //! `QuotaExceeded`.
 
-use kuroshio_proto::{Bundle, DatabaseSettings, MAX_ELEMENT_BYTES, RequestId, SpaceEffect, codec};
+use kuroshio_proto::{
+    Bundle, DatabaseSettings, LoweredBundle, MAX_ELEMENT_BYTES, RequestId, SpaceEffect, codec,
+};
 use kuroshio_state::format::descriptor::Contents;
 use kuroshio_state::format::recorded_reply::measure_result_keys;
 use kuroshio_state::format::request_record::get_charged_bytes;
@@ -125,7 +127,10 @@ pub(crate) fn exceeds_size_margin(
     contents: &Contents,
 ) -> bool {
     let record_bytes = charged_bytes
-        + measure_result_keys(bundle, &evaluation.outcome)
+        + measure_result_keys(
+            LoweredBundle { bundle, replacements: &evaluation.replacements },
+            &evaluation.outcome,
+        )
         + REPLY_TAG_BYTES
         + codec::measure_encoding(&evaluation.outcome);
     let growth_bytes = (record_bytes as u64).saturating_add_signed(evaluation.size_change_bytes);

@@ -6,7 +6,9 @@
 use bytes::Bytes;
 use itertools::Itertools;
 use kuroshio_proto::transfer::ExportedOutcome;
-use kuroshio_proto::{Bundle, Check, Commit, Key, Mutation, Outcome, RejectionReason, Value, Versionstamp};
+use kuroshio_proto::{
+    Bundle, Check, Commit, Key, Mutation, Outcome, ProtocolVersion, RejectionReason, Value, Versionstamp,
+};
 use kuroshio_state::format::request_record::RequestRecord;
 use kuroshio_state::format::row::Row;
 
@@ -53,10 +55,15 @@ pub(crate) fn list_chunks(bundle: &Bundle, source: &impl RowSource) -> Result<Op
         .collect())
 }
 
-/// Returns the record that the upload at `sequence` writes.
-pub(crate) fn decode_chunks(chunks: Vec<Bytes>, sequence: u64) -> UploadedRecord {
+/// Returns the record that the upload at `sequence` writes. Every replica must be able to read it.
+pub(crate) fn decode_chunks(
+    chunks: Vec<Bytes>,
+    sequence: u64,
+    cluster_version: ProtocolVersion,
+) -> UploadedRecord {
     let exported = ExportedOutcome::from_bytes(&chunks.concat())?;
-    Some(Box::new(RequestRecord::from_export(exported, sequence)))
+    (exported.get_required_version() <= cluster_version)
+        .then(|| Box::new(RequestRecord::from_export(exported, sequence)))
 }
 
 pub(crate) fn build_upload_evaluation(
@@ -71,6 +78,7 @@ pub(crate) fn build_upload_evaluation(
         relocation_bytes: 0,
         purged_lease_ranges: Vec::new(),
         restored_record: record,
+        replacements: Vec::new(),
     };
     if evaluation.restored_record.is_none() {
         evaluation.reject_bundle(RejectionReason::TypeMismatch, &mut Vec::new());

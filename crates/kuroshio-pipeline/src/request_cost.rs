@@ -31,6 +31,8 @@ pub(crate) fn estimate_cost_bytes(operation: &Operation) -> usize {
             let check_sizes = bundle.checks.iter().map(|check| match check {
                 Check::Versionstamp { key, .. } | Check::Counter { key, .. } => key.len(),
                 Check::Equals { key, expected } => key.len() + expected.get_size_bytes(),
+                Check::Expression(expression) => expression.get_size_bytes(),
+                Check::Scope(scope) => scope.measure_structure() + scope.get_size_bytes(),
                 Check::RangeUnchanged(token) => get_range_bytes(&token.range),
                 Check::CountAtMost { range, .. } => get_range_bytes(range),
             });

@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use kuroshio_proto::transfer::HORIZON_MARGIN_MS;
 use kuroshio_proto::{
-    Bundle, BundleHash, OperationResult, Outcome, RequestId, Response, Versionstamp, codec,
+    BundleHash, LoweredBundle, OperationResult, Outcome, RequestId, Response, Versionstamp, codec,
     prefetch_later_element,
 };
 use kuroshio_state::format::buffers::Slot;
@@ -155,7 +155,7 @@ impl ResolvedBatch {
         &mut self,
         write_count: usize,
         (index, request): (RequestIndex, &Request),
-        bundle: Option<&Bundle>,
+        bundle: Option<LoweredBundle<'_>>,
         outcome: Outcome,
         restored_record: Option<Box<RequestRecord>>,
     ) -> usize {
@@ -163,7 +163,7 @@ impl ResolvedBatch {
         match &restored_record {
             Some(record) => self.replies.extend_from_slice(&record.reply),
             None => {
-                bundle.inspect(|bundle| append_result_keys(bundle, &outcome, &mut self.replies));
+                bundle.inspect(|&bundle| append_result_keys(bundle, &outcome, &mut self.replies));
                 codec::encode_into::<OperationResult>(&Ok(Response::Outcome(outcome)), &mut self.replies);
             }
         }

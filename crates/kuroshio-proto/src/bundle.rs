@@ -6,7 +6,10 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{Key, KeyRange, Member, PatchOperation, RangeToken, ScoreMode, Value, Versionstamp, codec};
+use crate::{
+    ComputedMutation, Expression, Key, KeyRange, Member, PatchOperation, RangeToken, Scope, ScoreMode, Value,
+    Versionstamp, codec,
+};
 
 /// A buffer of this size holds the encoding of most bundles without growing.
 const TYPICAL_BUNDLE_BYTES: usize = 1024;
@@ -40,7 +43,7 @@ impl Bundle {
 
     /// Iterates over the operations of each patch.
     pub fn iter_patches(&self) -> impl Iterator<Item = &[PatchOperation]> {
-        self.mutations.iter().filter_map(|mutation| match mutation {
+        self.mutations.iter().filter_map(|mutation| match mutation.get_template() {
             Mutation::Patch { operations, .. } => Some(&operations[..]),
             _ => None,
         })
@@ -64,7 +67,7 @@ impl Bundle {
 
     /// Iterates over the expiries of the mutations, and of their leases.
     pub fn iter_expiries(&self) -> impl Iterator<Item = Expiry> {
-        self.mutations.iter().filter_map(|mutation| match mutation {
+        self.mutations.iter().filter_map(|mutation| match mutation.get_template() {
             Mutation::Set { expiry, .. }
             | Mutation::Counter { expiry, .. }
             | Mutation::Push { expiry, .. }
@@ -77,7 +80,9 @@ impl Bundle {
             | Mutation::Pop { .. }
             | Mutation::Patch { .. }
             | Mutation::SetScore { .. }
-            | Mutation::RemoveScore { .. } => None,
+            | Mutation::RemoveScore { .. }
+            | Mutation::Computed(_)
+            | Mutation::Return { .. } => None,
         })
     }
 }
@@ -117,6 +122,10 @@ pub enum Check {
         /// The inclusive upper bound.
         count: u32,
     },
+    /// The expression is true.
+    Expression(Expression),
+    /// Declares the names that the bundle's expressions use, and always passes. It must be the last check.
+    Scope(Box<Scope>),
 }
 
 impl Check {
@@ -281,5 +290,12 @@ pub enum Mutation {
         range: KeyRange,
         /// If set, the outcomes from this sequence number on keep their values. A restore sets it.
         before_sequence: Option<u64>,
+    },
+    /// A mutation with a condition or with computed fields.
+    Computed(Box<ComputedMutation>),
+    /// Writes nothing, and returns a value. It is valid only as the template of a mutation that computes the value.
+    Return {
+        /// The result.
+        value: Value,
     },
 }

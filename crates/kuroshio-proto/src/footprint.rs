@@ -5,7 +5,7 @@
 
 use crate::limits::*;
 use crate::rank_tree::compute_max_written_bytes;
-use crate::{Bundle, Mutation, PatchOperation};
+use crate::{Bundle, Check, ComputedField, ComputedMutation, Mutation, PatchOperation};
 
 /// An upper bound of an encoded result, entry or change without its key and value.
 pub const MAX_ELEMENT_BYTES: usize = 48;
@@ -81,6 +81,11 @@ impl Mutation {
             Self::Set { key, value, .. } => {
                 Footprint::from_request(key.len() + value.get_size_bytes(), Grows)
             }
+            Self::Computed(computed) => computed.compute_footprint(),
+            Self::Return { .. } => Footprint {
+                max_result_bytes: MAX_RETURNED_BYTES + MAX_ELEMENT_BYTES,
+                ..Footprint::from_request(0, Consumes)
+            },
             Self::Delete { key } => Footprint::from_request(key.len(), Deletes),
             Self::DeleteRange { range } => Footprint {
                 max_feed_bytes: MAX_RANGE_KEY_BYTES,
@@ -137,6 +142,42 @@ impl Mutation {
     }
 }
 
+impl ComputedMutation {
+    /// Returns whether it writes a value of any size, which counts toward [`MAX_PATCHED_BYTES`] like a patched document.
+    fn writes_computed_value(&self) -> bool {
+        let has_any_size = |field: ComputedField| field.is_value() && field != ComputedField::Int;
+        !matches!(self.template, Mutation::Return { .. })
+            && self.fields.iter().any(|(field, _)| has_any_size(*field))
+    }
+
+    /// Assumes the largest key and the largest value.
+    fn compute_footprint(&self) -> Footprint {
+        let mut footprint = self.template.get_footprint();
+        let expression_bytes: usize =
+            self.iter_expressions().map(|expression| expression.get_size_bytes()).sum();
+        let request_bytes = footprint.request_bytes + self.measure_structure() + expression_bytes;
+        match self.template {
+            _ if !self.has_computed_key() => {}
+            Mutation::SetScore { .. } | Mutation::RemoveScore { .. } => {
+                footprint = Footprint::for_score(MAX_RANKED_KEY_BYTES, footprint.effect);
+            }
+            // They write only stored keys, or keys that follow from them.
+            Mutation::Pop { .. } | Mutation::Claim { .. } => {}
+            Mutation::Delete { .. } => footprint.max_feed_bytes += MAX_KEY_BYTES,
+            _ => {
+                footprint.max_result_bytes = MAX_KEY_BYTES + MAX_ELEMENT_BYTES;
+                footprint.max_growth_bytes += MAX_KEY_BYTES;
+                footprint.max_feed_bytes += MAX_KEY_BYTES;
+            }
+        }
+        if self.writes_computed_value() {
+            footprint.max_growth_bytes += MAX_VALUE_BYTES;
+            footprint.max_feed_bytes += MAX_VALUE_BYTES;
+        }
+        Footprint { request_bytes, ..footprint }
+    }
+}
+
 /// The size of the keys that the range operations of one bundle visit.
 const MAX_RANGE_KEY_BYTES: usize = MAX_RANGE_KEY_COUNT as usize * MAX_KEY_BYTES;
 
@@ -152,15 +193,18 @@ impl Bundle {
     }
 
     /// Returns an upper bound of the sum of `select_bytes` over the mutations, each of which has its own bound. The patches
-    /// of a bundle together write at most [`MAX_PATCHED_BYTES`], and its pops and claims take at most
+    /// and computed values of a bundle together write at most [`MAX_PATCHED_BYTES`], and its pops and claims take at most
     /// [`MAX_RANGE_KEY_COUNT`] entries.
     fn sum_bounds(&self, mut select_bytes: impl FnMut(&Mutation, &Footprint) -> usize) -> usize {
         let (mut patch_bytes, mut entry_bytes, mut max_bytes_per_entry, mut other_bytes) = (0, 0, 0, 0);
         for mutation in &self.mutations {
             let footprint = mutation.get_footprint();
-            let size_bytes = select_bytes(mutation, &footprint);
-            if matches!(mutation, Mutation::Patch { .. }) {
-                patch_bytes += size_bytes;
+            let size_bytes = select_bytes(mutation.get_template(), &footprint);
+            let is_patched = matches!(mutation.get_template(), Mutation::Patch { .. })
+                || matches!(mutation, Mutation::Computed(computed) if computed.writes_computed_value());
+            if is_patched && let Some(key_bytes) = size_bytes.checked_sub(MAX_VALUE_BYTES) {
+                patch_bytes += MAX_VALUE_BYTES;
+                other_bytes += key_bytes;
             } else if footprint.max_entry_count > 0 {
                 entry_bytes += size_bytes;
                 max_bytes_per_entry = max_bytes_per_entry.max(size_bytes.div_ceil(footprint.max_entry_count));
@@ -177,9 +221,14 @@ impl Bundle {
 
     /// Returns an upper bound of the results or failed checks, if no stored key has more than `entry_bytes` with its value.
     pub fn compute_max_outcome_bytes(&self, entry_bytes: usize) -> usize {
-        let result_bytes = self.sum_bounds(|_, footprint| footprint.max_result_bytes);
+        // The record of a return has the keys of the named rows.
+        let row_keys = self.get_scope().into_iter().flat_map(|scope| scope.iter_row_keys());
+        let result_bytes = self.sum_bounds(|_, footprint| footprint.max_result_bytes)
+            + row_keys.map(|key| key.len() + size_of::<u16>()).sum::<usize>();
         let entry_count: usize = self.iter_footprints().map(|footprint| footprint.max_entry_count).sum();
-        let check_bytes = (self.checks.len() * entry_bytes).min(MAX_FAILED_CHECK_BYTES);
+        let checks =
+            self.checks.iter().filter(|check| !matches!(check, Check::Expression(_) | Check::Scope(_)));
+        let check_bytes = (checks.count() * entry_bytes).min(MAX_FAILED_CHECK_BYTES);
         (result_bytes + (entry_count * entry_bytes).min(MAX_RESULT_BYTES))
             .max(check_bytes + self.checks.len() * MAX_ELEMENT_BYTES)
     }

@@ -83,6 +83,42 @@ fn is_plain_and_canonical(magnitude: &str) -> bool {
     is_short && !has_exponent && !has_padded_fraction && !magnitude.starts_with("0.00")
 }
 
+/// Returns the canonical text of the JSON string with `content`.
+pub fn quote_json_string(content: &str) -> String {
+    serde_json::to_string(content).expect("every string has a JSON form")
+}
+
+/// Most strings are short, and end sooner than a call of `memchr2` would, so their words are tested first.
+#[inline]
+fn find_quote_or_backslash(text: &[u8]) -> Option<usize> {
+    const LOW_BITS: u64 = u64::MAX / 0xff;
+    // The lowest byte that equals `byte` is the lowest one with its high bit set.
+    let match_byte = |word: u64, byte: u8| {
+        let difference = word ^ (LOW_BITS * u64::from(byte));
+        difference.wrapping_sub(LOW_BITS) & !difference & (LOW_BITS << 7)
+    };
+    for (index, word) in text.as_chunks().0.iter().take(4).map(|word| u64::from_le_bytes(*word)).enumerate() {
+        let matches = match_byte(word, b'"') | match_byte(word, b'\\');
+        if matches != 0 {
+            return Some(8 * index + matches.trailing_zeros() as usize / 8);
+        }
+    }
+    memchr::memchr2(b'"', b'\\', text)
+}
+
+/// Returns the length, with both quotes, of the string at the start of `text`.
+#[inline]
+pub fn measure_json_string(text: &[u8]) -> usize {
+    let mut index = 1;
+    while let Some(offset) = text.get(index..).and_then(find_quote_or_backslash) {
+        if text[index + offset] == b'"' {
+            return index + offset + 1;
+        }
+        index += offset + 2;
+    }
+    text.len()
+}
+
 fn describe_syntax_error(error: serde_json::Error) -> InvalidRequest {
     InvalidRequest::new(format!("the JSON value is invalid: {error}"))
 }

@@ -42,8 +42,25 @@ pub const MAX_FAILED_CHECK_BYTES: usize = 7 * 1024 * 1024;
 pub const MAX_OUTPUT_BYTES: usize = 64 * 1024 * 1024;
 /// The operations of all patches of a bundle.
 pub const MAX_PATCH_OPERATION_COUNT: usize = 2000;
-/// The total size of the documents that a bundle patches, and of the values that its patches copy or move.
+/// The total size of the documents that a bundle patches, of the values that its patches copy or move, and of its named rows
+/// and computed values.
 pub const MAX_PATCHED_BYTES: usize = 1024 * 1024;
+/// The size of the source of one expression. It also bounds the stack of the parser.
+pub const MAX_EXPRESSION_BYTES: usize = 1024;
+/// The nesting depth of one expression.
+pub const MAX_EXPRESSION_DEPTH: usize = 32;
+/// The total size of the source of a bundle's expressions.
+pub const MAX_SOURCE_BYTES: usize = 64 * 1024;
+/// The named rows of a bundle.
+pub const MAX_NAMED_ROW_COUNT: usize = 100;
+/// The named rows, parameters and definitions of a bundle.
+pub const MAX_NAME_COUNT: usize = 255;
+/// The size of each of these names.
+pub const MAX_NAME_BYTES: usize = 64;
+/// The total size of the intermediate values of a bundle's expressions.
+pub const MAX_EVALUATED_BYTES: usize = 8 * 1024 * 1024;
+/// The total size of the values of a bundle's returns.
+pub const MAX_RETURNED_BYTES: usize = 4096;
 /// The digits on each side of the decimal point in the operands of an `increment`.
 pub const MAX_DECIMAL_DIGIT_COUNT: i64 = 400;
 /// The total size of the prefix of a ranked set and one member.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{Entry, Key, Value, Versionstamp};
+use crate::{Entry, ExpressionFailure, Key, Value, Versionstamp};
 
 /// The recorded result of a sequenced bundle. Every retry returns an equal outcome, unless it [is erased](Self::is_erased).
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +47,7 @@ pub struct Commit {
 pub enum MutationResult {
     /// A set or a deletion returns nothing.
     Empty,
-    /// The new value of a counter.
+    /// The new value of a counter, or the value of a return.
     Value(Value),
     /// The key that a push created.
     Key(Key),
@@ -55,10 +55,12 @@ pub enum MutationResult {
     Entries(Vec<Entry>),
     /// The resulting score of a member.
     Score(i64),
-    /// Replaces a counter or a score that was erased.
+    /// Replaces a counter, a returned value or a score that was erased.
     Erased,
     /// Replaces `Entries` of which some were erased, and holds the others.
     RemainingEntries(Vec<Entry>),
+    /// The condition of the mutation was false.
+    Skipped,
 }
 
 /// The details of a bundle that took a sequence number and had no effect.
@@ -100,6 +102,8 @@ pub enum RejectionReason {
     KeyExists,
     /// A patch met a missing key or path, a failed test or a bound.
     PatchFailed,
+    /// An expression has no value.
+    ExpressionFailed(ExpressionFailure),
 }
 
 /// A check that did not hold.
@@ -108,7 +112,7 @@ pub enum RejectionReason {
 pub struct FailedCheck {
     /// The index in `Bundle::checks`.
     pub index: u32,
-    /// The current entry of the checked key. It is `None` for an absent key, for a range check, and if it `is_erased`.
+    /// The current entry of the checked key. It is `None` for an absent key, for a range or an expression, and if it `is_erased`.
     pub entry: Option<Entry>,
     /// Whether the key had an entry, which an erasure has removed.
     pub is_erased: bool,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::InvalidRequest;
 use crate::decimal::{are_json_numbers_ordered, is_supported_number};
-use crate::json::canonicalize_json;
+use crate::json::{canonicalize_json, quote_json_string};
 use crate::limits::MAX_DECIMAL_DIGIT_COUNT;
 
 /// JSON text in the canonical form of [`crate::Value::Json`]. `parse` converts any JSON text.
@@ -17,9 +17,19 @@ use crate::limits::MAX_DECIMAL_DIGIT_COUNT;
 pub struct JsonText(#[serde(deserialize_with = "crate::codec::deserialize_bytes")] Bytes);
 
 impl JsonText {
+    /// Returns the JSON string with `content`.
+    pub fn from_string(content: &str) -> Self {
+        Self(quote_json_string(content).into())
+    }
+
     /// Returns the text.
     pub fn as_str(&self) -> &str {
         str::from_utf8(&self.0).unwrap_or_default()
+    }
+
+    /// Returns whether the text is a number that an `increment` accepts.
+    pub fn is_supported_number(&self) -> bool {
+        is_supported_number(self.as_str())
     }
 }
 
@@ -124,7 +134,7 @@ fn validate_pointer(field: &str, pointer: &str) -> Result<(), InvalidRequest> {
 }
 
 fn validate_number(field: &str, number: &JsonText) -> Result<(), InvalidRequest> {
-    if is_supported_number(number.as_str()) {
+    if number.is_supported_number() {
         return Ok(());
     }
     Err(InvalidRequest::new(format!(

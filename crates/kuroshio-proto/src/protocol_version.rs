@@ -4,7 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Mutation, Operation};
+use crate::transfer::{ExportedOutcome, RETURN_KEY_TAG};
+use crate::{Check, Mutation, MutationResult, Operation, Outcome, RejectionReason};
 
 /// A set of messages, stored formats and operations. A program supports its own version and the previous one, and uses
 /// only those of the *cluster version*, which the catalog holds.
@@ -49,7 +50,44 @@ impl Operation {
     #[inline]
     pub fn get_required_version(&self) -> ProtocolVersion {
         let Self::Commit { bundle, .. } = self else { return ProtocolVersion::FIRST };
-        bundle.mutations.iter().map(Mutation::get_required_version).max().unwrap_or_default()
+        let versions = bundle.mutations.iter().map(Mutation::get_required_version);
+        versions.chain(bundle.checks.iter().map(Check::get_required_version)).max().unwrap_or_default()
+    }
+}
+
+impl ExportedOutcome {
+    /// Returns the cluster version below which a restore must not record this outcome.
+    pub fn get_required_version(&self) -> ProtocolVersion {
+        let (outcome, result_keys) = match self {
+            Self::Status(_) => return ProtocolVersion::FIRST,
+            Self::Original { outcome, .. } => (outcome, &[][..]),
+            Self::OriginalWithKeys { outcome, result_keys, .. } => (outcome, &result_keys[..]),
+        };
+        let has_new_form = match outcome {
+            Outcome::Committed(commit) => {
+                commit.results.contains(&MutationResult::Skipped)
+                    || result_keys.iter().any(|key| key.starts_with(&[RETURN_KEY_TAG]))
+            }
+            Outcome::NotCommitted(rejection) => {
+                matches!(rejection.reason, RejectionReason::ExpressionFailed(_))
+            }
+        };
+        if has_new_form { ProtocolVersion::V9 } else { ProtocolVersion::FIRST }
+    }
+}
+
+impl Check {
+    /// The match has no wildcard, so that a new variant does not compile without a version.
+    #[inline]
+    fn get_required_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Versionstamp { .. }
+            | Self::Equals { .. }
+            | Self::Counter { .. }
+            | Self::RangeUnchanged(_)
+            | Self::CountAtMost { .. } => ProtocolVersion::FIRST,
+            Self::Expression(_) | Self::Scope(_) => ProtocolVersion::V9,
+        }
     }
 }
 
@@ -71,6 +109,7 @@ impl Mutation {
             | Self::Claim { .. }
             | Self::Erase { .. }
             | Self::PurgeRange { .. } => ProtocolVersion::FIRST,
+            Self::Computed(_) | Self::Return { .. } => ProtocolVersion::V9,
         }
     }
 }

@@ -23,8 +23,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{
-    CLAIM_KEY_BYTES, MAX_CHECK_COUNT, MAX_KEY_BYTES, MAX_MUTATION_COUNT, MAX_RANGE_KEY_COUNT,
-    MAX_RESULT_BYTES, MAX_VALUE_BYTES,
+    CLAIM_KEY_BYTES, MAX_BOUND_BYTES, MAX_CHECK_COUNT, MAX_KEY_BYTES, MAX_MUTATION_COUNT,
+    MAX_NAMED_ROW_COUNT, MAX_RANGE_KEY_COUNT, MAX_RESULT_BYTES, MAX_RETURNED_BYTES, MAX_VALUE_BYTES,
 };
 use crate::{
     Bundle, BundleHash, Change, Check, Entry, Erasure, InvalidRequest, Key, KeyRange, MAX_ELEMENT_BYTES,
@@ -220,7 +220,7 @@ pub enum ExportedOutcome {
         bundle_hash: Option<BundleHash>,
         /// As in `Original`.
         outcome: Outcome,
-        /// The key of each counter and score in `outcome`, by which an erasure finds them.
+        /// The key of each counter, score and return in `outcome`, by which an erasure finds them.
         result_keys: Vec<Key>,
     },
 }
@@ -268,18 +268,22 @@ fn are_results_limited(results: &[MutationResult]) -> bool {
             MutationResult::Empty
             | MutationResult::Key(_)
             | MutationResult::Score(_)
-            | MutationResult::Erased => {}
+            | MutationResult::Erased
+            | MutationResult::Skipped => {}
         }
     }
     results.len() <= MAX_MUTATION_COUNT
         && entry_count <= MAX_RANGE_KEY_COUNT as usize
-        && size_bytes <= MAX_RESULT_BYTES + entry_count * CLAIM_KEY_BYTES
+        && size_bytes <= MAX_RESULT_BYTES + MAX_RETURNED_BYTES + entry_count * CLAIM_KEY_BYTES
 }
 
 /// Returns whether a bundle can have `outcome`, so that every API can show its keys and values.
 fn is_valid_outcome(outcome: &Outcome) -> bool {
     let is_valid_result = |result: &MutationResult| match result {
-        MutationResult::Empty | MutationResult::Score(_) | MutationResult::Erased => true,
+        MutationResult::Empty
+        | MutationResult::Score(_)
+        | MutationResult::Erased
+        | MutationResult::Skipped => true,
         MutationResult::Value(value) => is_valid_value(value),
         MutationResult::Key(key) => is_valid_key(key),
         MutationResult::Entries(entries) | MutationResult::RemainingEntries(entries) => {
@@ -319,9 +323,12 @@ impl ExportedOutcome {
             Self::Status(_) => true,
             Self::Original { outcome, .. } => is_valid_outcome(outcome),
             Self::OriginalWithKeys { outcome, result_keys, .. } => {
+                // The destination of a pop ends with a length.
+                let mut long_keys =
+                    result_keys.iter().filter(|key| key.len() > MAX_KEY_BYTES + size_of::<u16>());
                 result_keys.len() <= MAX_MUTATION_COUNT
-                    // The destination of a pop ends with a length.
-                    && result_keys.iter().all(|key| key.len() <= MAX_KEY_BYTES + size_of::<u16>())
+                    && long_keys.next().is_none_or(|key| parse_return_key(key).is_some())
+                    && long_keys.next().is_none()
                     && is_valid_outcome(outcome)
             }
         })
@@ -341,6 +348,24 @@ impl ExportedOutcome {
         let statuses = [RequestStatus::NotCommitted, RequestStatus::Committed, RequestStatus::Unknown];
         statuses.into_iter().find(|&status| *value == Value::Int(status as i64)).map(Self::Status)
     }
+}
+
+/// Begins the result key of a return. No stored key begins with it.
+pub const RETURN_KEY_TAG: u8 = 0xff;
+
+/// Returns the result key of the first return of a bundle, which lists the keys of the named rows. That of each later return is
+/// [`RETURN_KEY_TAG`] alone.
+pub fn build_return_key<'a>(row_keys: impl Iterator<Item = &'a Key>) -> Key {
+    Key(codec::encode(&(RETURN_KEY_TAG, Vec::from_iter(row_keys))))
+}
+
+/// Returns the keys of the named rows, if `result_key` is that of a first return.
+pub fn parse_return_key(result_key: &[u8]) -> Option<Vec<&[u8]>> {
+    // Each key has a length of up to 2 bytes.
+    let keys: Vec<&[u8]> =
+        codec::decode_bounded(result_key.strip_prefix(&[RETURN_KEY_TAG])?, 1 + 2 * MAX_NAMED_ROW_COUNT)
+            .ok()?;
+    keys.iter().all(|key| key.len() <= MAX_BOUND_BYTES).then_some(keys)
 }
 
 /// Returns the tuple `["$load", INITIAL_SEQUENCE, "$count"]`, under which all runs of a load count their bundles.

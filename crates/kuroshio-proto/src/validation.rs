@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 
+use crate::expression::validation::MISSING_RETURN_VALUE;
 use crate::limits::*;
 use crate::ranked_set::validate_member;
 use crate::{
@@ -27,8 +28,12 @@ impl InvalidRequest {
 impl Bundle {
     /// Returns the first violated limit.
     pub fn validate_limits(&self) -> Result<(), InvalidRequest> {
-        let size_bytes = validate_list("checks", &self.checks, MAX_CHECK_COUNT, validate_check)?
+        let checks = &self.checks[..self.checks.len() - usize::from(self.get_scope().is_some())];
+        let mut size_bytes = validate_list("checks", checks, MAX_CHECK_COUNT, validate_check)?
             + validate_list("mutations", &self.mutations, MAX_MUTATION_COUNT, validate_mutation)?;
+        if self.has_expressions() {
+            size_bytes += self.validate_expressions().map_err(InvalidRequest::mark_inconclusive)?;
+        }
         let operation_count = self.iter_patches().map(<[_]>::len).sum();
         validate_integer("the number of patch operations", operation_count, 0, MAX_PATCH_OPERATION_COUNT)?;
         validate_integer(
@@ -83,6 +88,7 @@ fn validate_check(check: &Check) -> SizeResult {
             Err(InvalidRequest::new("at_least and at_most are both missing, expected at least one"))
         }
         Check::Counter { key, .. } => validate_read_key(key),
+        Check::Expression(_) | Check::Scope(_) => Ok(0),
         Check::RangeUnchanged(token) => validate_range(&token.range),
         Check::CountAtMost { range, count } => {
             validate_integer("count_at_most", *count, 0, MAX_RANGE_KEY_COUNT - 1)?;
@@ -91,8 +97,21 @@ fn validate_check(check: &Check) -> SizeResult {
     }
 }
 
+impl Mutation {
+    /// Returns the size of the keys and values of a template or of a lowered mutation, or the first limit that it violates.
+    pub fn validate_operands(&self) -> Result<usize, InvalidRequest> {
+        if let Self::Return { value } = self {
+            validate_value("value", value)
+        } else {
+            validate_mutation(self)
+        }
+    }
+}
+
 fn validate_mutation(mutation: &Mutation) -> SizeResult {
     match mutation {
+        Mutation::Computed(computed) => computed.validate_template(),
+        Mutation::Return { .. } => Err(InvalidRequest::new(MISSING_RETURN_VALUE).mark_inconclusive()),
         Mutation::Set { key, value, expiry } => {
             Ok(validate_written_key(key)? + validate_write(value, expiry)?)
         }
@@ -157,7 +176,7 @@ fn validate_value(field: &str, value: &Value) -> SizeResult {
     validate_size(field, value.get_size_bytes(), MAX_VALUE_BYTES)
 }
 
-fn validate_read_key(key: &Key) -> SizeResult {
+pub(crate) fn validate_read_key(key: &Key) -> SizeResult {
     validate_size("key", key.len(), MAX_BOUND_BYTES)
 }
 
@@ -196,7 +215,7 @@ pub(crate) fn validate_list<T>(
     list.iter().enumerate().map(validate_element).sum()
 }
 
-pub(crate) fn validate_size(field: &str, size_bytes: usize, max_bytes: usize) -> SizeResult {
+pub(crate) fn validate_size(field: impl Display, size_bytes: usize, max_bytes: usize) -> SizeResult {
     if size_bytes > max_bytes {
         let message = format!("{field} has {size_bytes} bytes, expected at most {max_bytes}");
         return Err(InvalidRequest::new_too_large(message));

@@ -27,6 +27,13 @@ pub fn measure_bundle_excess(bundle: &Bundle, encoded_bytes: usize) -> usize {
     measure_list(&bundle.checks)
         + measure_list(&bundle.mutations)
         + bundle.iter_patches().map(measure_list).sum::<usize>()
+        + bundle
+            .iter_computed_mutations()
+            .map(|(_, computed)| size_of_val(computed) + measure_list(&computed.fields))
+            .sum::<usize>()
+        + bundle.get_scope().map_or(0, |scope| {
+            scope.measure_structure() + scope.iter_names().count() * ELEMENT_OVERHEAD_BYTES
+        })
         + codec::measure_encoding(bundle).saturating_sub(encoded_bytes)
 }
 

@@ -51,7 +51,7 @@ pub fn compute_retry_hash(mut bundle: Bundle) -> BundleHash {
 /// Returns whether `operation` is a commit that both KV Connect and the native API can send under its request id.
 pub fn has_request_id_check(operation: &Operation) -> bool {
     matches!(operation, Operation::Commit { request_id, bundle, .. }
-        if find_request_id(&bundle.checks).is_ok_and(|id| id.as_ref() == Some(request_id)))
+        if bundle.get_scope().is_none() && find_request_id(&bundle.checks).is_ok_and(|id| id.as_ref() == Some(request_id)))
 }
 
 /// Gives a commit of KV Connect the hash of the unchanged bundle, which the native API and earlier releases record, and a

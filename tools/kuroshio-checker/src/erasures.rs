@@ -3,6 +3,7 @@
 //! An answer must lack a value if a later erasure of its key was durable before the call started. It may lack one if such
 //! an erasure was sent before the call ended.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use kuroshio_proto::{Bundle, Entry, Key, KeyRange, Mutation, MutationResult, Outcome, key};
@@ -16,22 +17,22 @@ use crate::timeline::{Timeline, describe_call};
 /// The key of a value in an outcome.
 pub(crate) struct ValueKey<'a> {
     key: &'a Key,
-    /// The key to which a pop has moved the value.
-    moved_key: Option<Key>,
+    /// The key to which a pop has moved the value, or the other named rows of a return.
+    other_keys: Vec<Key>,
 }
 
 impl<'a> From<&'a Key> for ValueKey<'a> {
     fn from(key: &'a Key) -> Self {
-        Self { key, moved_key: None }
+        Self { key, other_keys: Vec::new() }
     }
 }
 
 /// Returns whether an erasure of `range` removes the value with these keys.
-pub(crate) fn covers_key(range: &KeyRange, ValueKey { key, moved_key }: &ValueKey) -> bool {
+pub(crate) fn covers_key(range: &KeyRange, ValueKey { key, other_keys }: &ValueKey) -> bool {
     let is_covered = |key: &Key| {
         range.contains_key(key) || find_queue_key(key).is_some_and(|key| range.contains_key(&key))
     };
-    is_covered(key) || moved_key.as_ref().is_some_and(is_covered)
+    is_covered(key) || other_keys.iter().any(is_covered)
 }
 
 /// Iterates over the erased ranges of `bundle`.
@@ -42,7 +43,7 @@ pub(crate) fn iter_erased_ranges(bundle: &Bundle) -> impl Iterator<Item = &KeyRa
     })
 }
 
-/// Returns the `outcome` of `bundle` without the values for which `is_erased(index of the check or mutation, key)`.
+/// Returns the `outcome` of the lowered `bundle` without the values for which `is_erased(index of the check or mutation, key)`.
 pub(crate) fn erase_values(
     outcome: &Outcome,
     bundle: &Bundle,
@@ -59,12 +60,15 @@ pub(crate) fn erase_values(
         }
         Outcome::Committed(commit) => {
             for (index, (result, mutation)) in commit.results.iter_mut().zip(&bundle.mutations).enumerate() {
-                let key = match mutation {
-                    Mutation::Counter { key, .. } => Some(key.clone()),
-                    Mutation::SetScore { prefix, member, .. } => {
-                        Some(prefix.append_bytes(&key!["$member"]).append_bytes(member.as_key()))
+                let mut keys = match mutation {
+                    Mutation::Counter { key, .. } => vec![key.clone()],
+                    Mutation::Return { .. } => {
+                        bundle.get_scope().iter().flat_map(|scope| scope.iter_row_keys()).cloned().collect()
                     }
-                    _ => None,
+                    Mutation::SetScore { prefix, member, .. } => {
+                        vec![prefix.append_bytes(&key!["$member"]).append_bytes(member.as_key())]
+                    }
+                    _ => Vec::new(),
                 };
                 let is_entry_erased = |Entry { key, .. }: &Entry| {
                     let moved_key = match mutation {
@@ -73,11 +77,11 @@ pub(crate) fn erase_values(
                         }
                         _ => None,
                     };
-                    is_erased(index, &ValueKey { key, moved_key })
+                    is_erased(index, &ValueKey { key, other_keys: Vec::from_iter(moved_key) })
                 };
                 let (erased_entries, entries): (Vec<_>, _) =
                     get_entries(result).iter().cloned().partition(is_entry_erased);
-                if key.is_some_and(|key| is_erased(index, &(&key).into())) {
+                if keys.pop().is_some_and(|key| is_erased(index, &ValueKey { key: &key, other_keys: keys })) {
                     *result = MutationResult::Erased;
                 } else if !erased_entries.is_empty() {
                     *result = MutationResult::RemainingEntries(entries);
@@ -130,8 +134,9 @@ pub fn has_covered_value(answer: &Outcome, bundle: &Bundle, erasing_bundle: &Bun
     erase_values(answer, bundle, is_covered) != *answer
 }
 
-/// For each sequence number, the bundles that reproduce its outcome and its event, each with the model's outcome.
-pub(crate) type Explanations<'a> = BTreeMap<u64, Vec<(&'a Bundle, Outcome)>>;
+/// For each sequence number, the bundles that reproduce its outcome and its event, each with its lowered form and the model's
+/// outcome.
+pub(crate) type Explanations<'a> = BTreeMap<u64, Vec<(&'a Bundle, Cow<'a, Bundle>, Outcome)>>;
 
 /// An erasure that has committed, or may have.
 struct SentErasure<'a> {
@@ -157,7 +162,7 @@ impl<'a> ErasureIndex<'a> {
             let sequence = request.outcome.map_or(u64::MAX, Outcome::get_sequence);
             let mut candidates = request.list_candidates();
             if let Some(originals) = explanations.get(&sequence) {
-                candidates.retain(|(bundle, _)| originals.iter().any(|(other, _)| other == bundle));
+                candidates.retain(|(bundle, _)| originals.iter().any(|(other, ..)| other == bundle));
             }
             let is_certain = |range| {
                 candidates.iter().all(|(bundle, _)| iter_erased_ranges(bundle).any(|other| other == range))

@@ -5,6 +5,7 @@
 //! more than pushes add, so the database stays small.
 
 mod application;
+mod expression;
 mod patch;
 mod ranked_set;
 
@@ -19,6 +20,7 @@ use kuroshio_proto::{
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+pub use self::expression::{NamedRows, add_expressions};
 use crate::lifetimes::list_outcome_entries;
 use crate::model::claim::parse_lease_key;
 use crate::purges::build_purge_marker_key;
@@ -38,11 +40,19 @@ pub struct GeneratorOptions {
     pub initial_sequence: u64,
     /// Whether one value in 100 has up to 256 KiB, so that messages span many datagrams.
     pub uses_large_values: bool,
+    /// Whether one bundle in 6 has expressions.
+    pub uses_expressions: bool,
 }
 
 impl Default for GeneratorOptions {
     fn default() -> Self {
-        Self { key_count: 8, max_ttl_ms: Some(500), initial_sequence: 0, uses_large_values: false }
+        Self {
+            key_count: 8,
+            max_ttl_ms: Some(500),
+            initial_sequence: 0,
+            uses_large_values: false,
+            uses_expressions: true,
+        }
     }
 }
 
@@ -193,10 +203,19 @@ impl Generator {
         }
         let check_count = [0, 0, 0, 1, 1, 2][self.random.random_range(0..6)];
         let mutation_count = [0, 1, 1, 1, 1, 2, 2, 2, 3, 5][self.random.random_range(0..10)];
-        Bundle {
+        let bundle = Bundle {
             checks: (0..check_count).map(|_| self.generate_check()).collect(),
             mutations: (0..mutation_count).map(|_| self.generate_mutation()).collect(),
+        };
+        if !(self.options.uses_expressions && self.random.random_ratio(1, 6)) {
+            return bundle;
         }
+        let rows = NamedRows {
+            counters: [self.generate_key("counter"), self.generate_key("counter")],
+            document: self.generate_document_key(),
+            value: self.generate_key("value"),
+        };
+        add_expressions(bundle, rows, self.options.key_count, &mut self.random)
     }
 
     /// Returns any bundle with one more mutation, which is a purge, and with its [marker](crate::purges). Every second one

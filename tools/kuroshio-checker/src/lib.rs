@@ -12,7 +12,8 @@
 //! `application` adds the calls of client libraries that hide sequence numbers to the same replay, and `lifetimes`
 //! checks in it that no key expires early. `erasures` checks which values each answer may and must lack.
 //!
-//! The model is written from the specification, and shares no code with the server's evaluator, except that
+//! The model is written from the specification, runs expressions with the interpreter of the `cel` crate,
+//! and shares no code with the server's evaluator, except that
 //! it lays out the `"$rank"` rows with the server's tree and verifies them with [`decode_rank_rows`]. It does not
 //! model size quotas, `MAX_RANGE_KEY_COUNT`, `MAX_RESULT_BYTES` or `READ_PAGE_BYTES`: a workload must stay
 //! below them, as that of [`Generator`] does. Time is O(n log n) and memory O(n) in the number of calls, so a
@@ -46,9 +47,9 @@ mod timeline;
 
 pub use application::{ApplicationCall, Exchange, WriteResult};
 pub use erasures::{are_equal_except_for_erasures, has_covered_value};
-pub use generator::{Generator, GeneratorOptions};
+pub use generator::{Generator, GeneratorOptions, NamedRows, add_expressions};
 pub use history::{Call, ClockBounds, History, HistoryOptions, build_full_read};
-pub use model::Model;
+pub use model::{Interpreter, Model};
 pub use rank_rows::{RankEntry, decode_rank_rows};
 pub use replay::check_history;
 pub use report::{Summary, Violation, ViolationKind};

@@ -123,7 +123,7 @@ impl Lifetimes {
             }
         }
         // A lease may outlast the commit time, because it ends by the confirmed time.
-        if bundle.mutations.iter().any(|mutation| matches!(mutation, Mutation::Claim { .. })) {
+        if bundle.mutations.iter().any(|mutation| matches!(mutation.get_template(), Mutation::Claim { .. })) {
             let deadlines_ms =
                 model.entries.keys().filter_map(parse_lease_key).map(|(deadline_ms, _)| deadline_ms);
             confirmed_times_ms.extend(

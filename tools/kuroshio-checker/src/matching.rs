@@ -28,10 +28,13 @@ impl Attempt<'_> {
         let Some(bundle) = self.bundle else { return event.changes.is_empty() };
         // This test only saves most evaluations.
         let can_write = |key: &[u8]| {
-            bundle.mutations.iter().any(|mutation| match mutation {
+            bundle.mutations.iter().any(|mutation| match mutation.get_template() {
                 Mutation::Set { key: written, .. }
                 | Mutation::Counter { key: written, .. }
-                | Mutation::Patch { key: written, .. } => **written == *key,
+                | Mutation::Patch { key: written, .. } => {
+                    **written == *key
+                        || (matches!(mutation, Mutation::Computed(_)) && key.starts_with(written))
+                }
                 Mutation::Push { prefix, .. }
                 | Mutation::SetScore { prefix, .. }
                 | Mutation::RemoveScore { prefix, .. }

@@ -4,6 +4,7 @@
 //! it. Checks, mutations and reads see only the keys that are live at the commit time.
 
 pub(crate) mod claim;
+mod expression;
 mod patch;
 mod purge;
 mod ranked_set;
@@ -13,10 +14,12 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use kuroshio_proto::{
-    Bounds, Bundle, Change, Check, Commit, CounterOperation, Entry, Expiry, FailedCheck, Key, KeyPart,
-    KeyRange, Mutation, MutationResult, Outcome, RangeToken, Rejection, RejectionReason, Value, Versionstamp,
+    Bounds, Bundle, Change, Check, Commit, CounterOperation, Entry, Expiry, ExpressionLocation, FailedCheck,
+    Key, KeyPart, KeyRange, Mutation, MutationResult, Outcome, RangeToken, Rejection, RejectionReason, Value,
+    Versionstamp,
 };
 
+pub use self::expression::Interpreter;
 use self::set_protection::SetProtection;
 
 /// The final state of each key that a bundle wrote or removed.
@@ -125,13 +128,36 @@ impl Model {
                 Rejection { mutation_index, failed_checks, ..self.build_rejection(sequence, reason) };
             (Outcome::NotCommitted(rejection), Writes::new())
         };
-        let failed_checks: Vec<_> = (0..)
-            .zip(&bundle.checks)
-            .filter_map(|(index, check)| self.evaluate_check(index, check))
-            .collect();
+        let (interpreter, mut check_failure) = (self.build_interpreter(bundle), None);
+        let evaluate_check = |(index, check): (u32, &Check)| match (check, &interpreter) {
+            (Check::Expression(expression), Some(interpreter)) => {
+                let result = interpreter.test_condition(expression, ExpressionLocation::Check(index));
+                check_failure = check_failure.or(result.err());
+                (result == Ok(false)).then_some(FailedCheck { index, entry: None, is_erased: false })
+            }
+            _ => self.evaluate_check(index, check),
+        };
+        let failed_checks: Vec<_> = (0..).zip(&bundle.checks).filter_map(evaluate_check).collect();
         if !failed_checks.is_empty() {
             return reject_bundle(RejectionReason::CheckFailed, None, failed_checks);
         }
+        let lowering = interpreter
+            .map(|interpreter| check_failure.map_or_else(|| interpreter.lower_bundle(bundle), Err));
+        let bundle = match &lowering {
+            None => bundle,
+            Some(Ok(lowered)) => lowered,
+            Some(Err(failure)) => {
+                let mutation_index = match failure.location {
+                    ExpressionLocation::Check(_) => None,
+                    ExpressionLocation::Condition(index) | ExpressionLocation::Field(index, _) => Some(index),
+                };
+                return reject_bundle(
+                    RejectionReason::ExpressionFailed(*failure),
+                    mutation_index,
+                    Vec::new(),
+                );
+            }
+        };
         let mut transaction = Transaction {
             model: self,
             versionstamp,
@@ -162,7 +188,9 @@ impl Model {
             Check::Versionstamp { key, .. } | Check::Equals { key, .. } | Check::Counter { key, .. } => {
                 self.get_entry(key)
             }
-            Check::RangeUnchanged(_) | Check::CountAtMost { .. } => None,
+            Check::RangeUnchanged(_) | Check::CountAtMost { .. } | Check::Expression(_) | Check::Scope(_) => {
+                None
+            }
         };
         let holds = match check {
             Check::Versionstamp { expected, .. } => entry.map(|entry| entry.versionstamp) == *expected,
@@ -175,6 +203,8 @@ impl Model {
                     == Some(&self.compute_content_hash(&token.range))
             }
             Check::CountAtMost { range, count } => self.list_entries(range).len() <= *count as usize,
+            Check::Expression(_) => unreachable!("the interpreter evaluates it"),
+            Check::Scope(_) => true,
         };
         (!holds).then(|| FailedCheck { index, entry: entry.cloned(), is_erased: false })
     }
@@ -310,6 +340,9 @@ impl Transaction<'_> {
             Mutation::DeleteRange { range } => self.remove_entries(&self.list_entries(range)),
             Mutation::PurgeRange { range } => self.purge_range(range),
             Mutation::Erase { .. } => {}
+            Mutation::Return { value } => return Ok(MutationResult::Value(value.clone())),
+            // Lowering has replaced it unless its condition is false.
+            Mutation::Computed(_) => return Ok(MutationResult::Skipped),
             Mutation::Counter { key, operation, expiry } => {
                 let entry = self.get_entry(key);
                 let value = Value::Int(compute_counter(extract_counter(entry)?, *operation)?);

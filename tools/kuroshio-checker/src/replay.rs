@@ -156,7 +156,7 @@ pub(crate) fn replay_history(
     for (sequence, originals) in &replay.explanations {
         let request = &requests.resolved[sequence];
         let results = (originals.iter())
-            .map(|(bundle, original)| erasures.check_answers(request, bundle, original, &replay.timeline));
+            .map(|(_, bundle, original)| erasures.check_answers(request, bundle, original, &replay.timeline));
         results.reduce(Result::or).expect("a replayed request has an explanation")?;
         replay.summary.erased_outcome_count +=
             request.iter_answers().filter(|(_, answer)| answer.is_erased()).count() as u64;
@@ -304,9 +304,11 @@ impl<'a> Replay<'a> {
                 .map(|()| (call, expected))
         });
         let results = Vec::from_iter(results);
-        let originals =
-            results.iter().flatten().map(|(call, expected)| (get_bundle(call), expected.outcome.clone()));
-        self.explanations.insert(sequence, originals.collect());
+        let originals = results.iter().flatten().map(|(call, expected)| {
+            (get_bundle(call), self.model.lower_bundle(get_bundle(call)), expected.outcome.clone())
+        });
+        let originals = originals.collect();
+        self.explanations.insert(sequence, originals);
         let result = results.into_iter().reduce(Result::or).unwrap_or_else(|| {
             let (id, calls) = (request.id, request.describe_calls());
             Err(build_violation!(
@@ -327,7 +329,11 @@ impl<'a> Replay<'a> {
         match outcome {
             Outcome::Committed(_) => self.summary.committed_count += 1,
             Outcome::NotCommitted(rejection) => {
-                *self.summary.rejection_counts.entry(format!("{:?}", rejection.reason)).or_default() += 1;
+                let name = match rejection.reason {
+                    RejectionReason::ExpressionFailed(_) => "ExpressionFailed".to_owned(),
+                    reason => format!("{reason:?}"),
+                };
+                *self.summary.rejection_counts.entry(name).or_default() += 1;
             }
         }
         Ok(())
@@ -377,9 +383,9 @@ impl<'a> Replay<'a> {
         require!(
             outcome == expected
                 || *outcome
-                    == erase_values(expected, get_bundle(call), |index, key| lacks_value(
-                        outcome, index, key
-                    )),
+                    == erase_values(expected, &self.model.lower_bundle(get_bundle(call)), |index, key| {
+                        lacks_value(outcome, index, key)
+                    }),
             WrongOutcome,
             "{} has {outcome:?}, expected {expected:?}",
             describe_call(call)

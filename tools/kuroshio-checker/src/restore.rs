@@ -58,15 +58,15 @@ pub fn check_restored_outcomes(
 ) -> Result<(), Violation> {
     let check_retries = |erasures: &ErasureIndex, explanations: &Explanations| {
         for (call, answer) in retries {
-            let (Operation::Commit { bundle, .. }, Some(commit_sequence)) =
+            let (Operation::Commit { .. }, Some(commit_sequence)) =
                 (&call.operation, call.get_observed_sequence())
             else {
                 panic!("{call:?} is not an answered commit")
             };
-            let build_expected = |(_, original): &(_, Outcome)| {
-                erasures.build_expected_answer(answer, bundle, original, sequence, u64::MAX)
-            };
-            let expected = Vec::from_iter(explanations[&commit_sequence].iter().map(build_expected));
+            let expected =
+                Vec::from_iter(explanations[&commit_sequence].iter().map(|(_, lowered, original)| {
+                    erasures.build_expected_answer(answer, lowered, original, sequence, u64::MAX)
+                }));
             require!(
                 expected.contains(answer),
                 WrongRestore,

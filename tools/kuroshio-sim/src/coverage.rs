@@ -85,6 +85,7 @@ pub enum RarePath {
     MutationRejected,
     KeyExists,
     PatchFailed,
+    ExpressionFailed,
     QuotaExceeded,
     RequestIdConflict,
     RequestIdExpired,
@@ -153,6 +154,7 @@ impl Coverage {
                 RejectionReason::QuotaExceeded => RarePath::QuotaExceeded,
                 RejectionReason::KeyExists => RarePath::KeyExists,
                 RejectionReason::PatchFailed => RarePath::PatchFailed,
+                RejectionReason::ExpressionFailed(_) => RarePath::ExpressionFailed,
                 _ => RarePath::MutationRejected,
             },
             Err(RequestError::Unknown(unknown)) => match unknown.reason {

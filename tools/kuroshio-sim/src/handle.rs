@@ -1,6 +1,7 @@
 //! The access of asynchronous tasks to the simulation. A task queues commands, which the event loop performs
 //! after it has polled the task.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -94,7 +95,11 @@ impl ClusterHandle {
         operation: &Operation,
         timeout: Duration,
     ) -> OperationResult {
-        let client = self.connect_gateway(gateway);
+        let mut operation = Cow::Borrowed(operation);
+        if matches!(&*operation, Operation::Commit { bundle, .. } if bundle.has_expressions()) {
+            kuroshio_expression::compile_operation(operation.to_mut())?;
+        }
+        let (client, operation) = (self.connect_gateway(gateway), &*operation);
         let wait_ms = if let Operation::Changes(changes) = operation { changes.wait_ms } else { 0 };
         let deadline = self.sleep_for(timeout + Duration::from_millis(wait_ms.into()) + GATEWAY_MARGIN);
         match future::select(std::pin::pin!(client.call_operation(route, operation, timeout)), deadline).await

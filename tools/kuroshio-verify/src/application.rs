@@ -214,8 +214,10 @@ impl Application<'_> {
 /// The TypeScript SDK has the mutations of the JSON API, but refuses `clamp` without a bound.
 pub(crate) fn is_sdk_mutation(mutation: &Mutation) -> bool {
     const UNBOUNDED_CLAMP: Bounds = Bounds { min: None, max: None, clamp: true };
-    !matches!(mutation, Mutation::Counter { operation: CounterOperation::Add(_, UNBOUNDED_CLAMP), .. })
-        && format_mutation(mutation).is_some()
+    !matches!(
+        mutation.get_template(),
+        Mutation::Counter { operation: CounterOperation::Add(_, UNBOUNDED_CLAMP), .. }
+    ) && format_mutation(mutation).is_some()
 }
 
 fn format_sdk_command(operation: &Operation) -> Option<(&'static str, Json)> {
@@ -224,7 +226,9 @@ fn format_sdk_command(operation: &Operation) -> Option<(&'static str, Json)> {
         |check: &Check| matches!(check, Check::Counter { at_least: Some(_), at_most: Some(_), .. });
     Some(match operation {
         Operation::Commit { request_id, bundle, .. }
-            if !bundle.checks.iter().any(has_two_bounds) && bundle.mutations.iter().all(is_sdk_mutation) =>
+            if !bundle.has_expressions()
+                && !bundle.checks.iter().any(has_two_bounds)
+                && bundle.mutations.iter().all(is_sdk_mutation) =>
         {
             ("commit", format_commit(request_id, bundle, operation.get_read())?)
         }

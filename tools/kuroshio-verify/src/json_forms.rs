@@ -4,10 +4,11 @@
 use anyhow::{Context, Result, bail};
 use kuroshio_json::{FromJson, ToJson, format_json, parse_json};
 use kuroshio_proto::{
-    Bounds, Bundle, Change, ChangesResponse, Check, Commit, CounterOperation, Entry, Expiry, FailedCheck,
-    FeedEvent, InvalidRequest, JsonText, Key, KeyRange, Mutation, MutationResult, Operation, Outcome,
-    OutcomeReply, PatchAction, PatchOperation, RankRead, RankResult, RankSelector, ReadRequest, ReadResponse,
-    Rejection, RequestError, RequestId, Response, Standing, Unknown,
+    Bounds, Bundle, Change, ChangesResponse, Check, Commit, ComputedField, ComputedMutation,
+    CounterOperation, Entry, Expiry, ExpressionFailure, FailedCheck, FeedEvent, InvalidRequest, JsonText,
+    Key, KeyRange, Mutation, MutationResult, Operation, Outcome, OutcomeReply, PatchAction, PatchOperation,
+    RankRead, RankResult, RankSelector, ReadRequest, ReadResponse, Rejection, RejectionReason, RequestError,
+    RequestId, Response, Standing, Unknown,
 };
 use serde_json::{Value as Json, json};
 
@@ -25,9 +26,19 @@ pub(crate) fn format_commit(
     bundle: &Bundle,
     read: Option<&ReadRequest>,
 ) -> Option<Json> {
-    let checks: Vec<_> = bundle.checks.iter().map(format_check).collect::<Option<_>>()?;
+    let checks = bundle.checks.iter().filter(|check| !matches!(check, Check::Scope(_)));
+    let checks: Vec<_> = checks.map(format_check).collect::<Option<_>>()?;
     let mutations: Vec<_> = bundle.mutations.iter().map(format_mutation).collect::<Option<_>>()?;
     let mut body = json!({"request_id": request_id.to_string(), "checks": checks, "mutations": mutations});
+    if let Some(scope) = bundle.get_scope() {
+        body["rows"] = scope.rows.iter().map(|(name, key)| (name, convert_to_json(key))).collect();
+        body["parameters"] = scope.parameters.iter().map(|(name, text)| (name, parse_text(text))).collect();
+        body["let"] = scope
+            .definitions
+            .iter()
+            .map(|(name, expression)| json!([name, expression.get_source()]))
+            .collect();
+    }
     if let Some(read) = read {
         body["read"] = format_read(read)?;
     }
@@ -88,7 +99,8 @@ pub(crate) fn format_check(check: &Check) -> Option<Json> {
             ("at_most", at_most.map(Json::from)),
         ]),
         Check::CountAtMost { range, count } => json!({"range": format_range(range), "count_at_most": count}),
-        Check::RangeUnchanged(_) => return None,
+        Check::Expression(expression) => json!({"expression": expression.get_source()}),
+        Check::RangeUnchanged(_) | Check::Scope(_) => return None,
     })
 }
 
@@ -155,6 +167,8 @@ pub(crate) fn format_mutation(mutation: &Mutation) -> Option<Json> {
             object["prefix"] = convert_to_json(prefix);
             (object, None)
         }
+        Mutation::Return { .. } => (json!({"op": "return"}), None),
+        Mutation::Computed(computed) => return format_computed_mutation(computed),
         Mutation::SetVersionstamped { .. } => return None,
     };
     match expiry {
@@ -165,8 +179,38 @@ pub(crate) fn format_mutation(mutation: &Mutation) -> Option<Json> {
     Some(object)
 }
 
+fn format_computed_mutation(computed: &ComputedMutation) -> Option<Json> {
+    let mut object = format_mutation(&computed.template)?;
+    if let Some(condition) = &computed.condition {
+        object["if"] = condition.get_source().into();
+    }
+    for (field, expression) in &computed.fields {
+        let (name, operand_name) = match field {
+            ComputedField::KeySuffix => ("key_suffix", ""),
+            ComputedField::Amount => ("amount", "amount"),
+            ComputedField::Score => ("score", "score"),
+            ComputedField::Int => ("int", "value"),
+            ComputedField::String => ("string", "value"),
+            ComputedField::Json => ("json", "value"),
+            ComputedField::Copy => ("copy", "value"),
+            ComputedField::PatchOperand(index) => {
+                let operation = object["patch"][*index as usize].as_object_mut()?;
+                operation.retain(|name, _| name != "value" && name != "amount");
+                operation.insert("compute".to_owned(), expression.get_source().into());
+                continue;
+            }
+        };
+        object.as_object_mut()?.remove(operand_name);
+        object["compute"][name] = expression.get_source().into();
+    }
+    Some(object)
+}
+
+fn parse_text(text: &JsonText) -> Json {
+    text.as_str().parse().expect("the operand is JSON")
+}
+
 fn format_patch_operation(PatchOperation { path, action }: &PatchOperation) -> Json {
-    let parse_text = |text: &JsonText| text.as_str().parse::<Json>().expect("the operand is JSON");
     match action {
         PatchAction::Add(value) => json!({"op": "add", "path": path, "value": parse_text(value)}),
         PatchAction::Remove => json!({"op": "remove", "path": path}),
@@ -224,6 +268,7 @@ fn parse_mutation_result(result: &Json) -> Result<MutationResult> {
         None => MutationResult::Empty,
         Some("value") => MutationResult::Value(parse_field(result, "value")?),
         Some("score") => MutationResult::Score(parse_field(result, "score")?),
+        Some("skipped") => MutationResult::Skipped,
         Some("key") => MutationResult::Key(parse_field(result, "key")?),
         Some(_) => MutationResult::Entries(parse_list(result, "entries", parse_entry)?),
     })
@@ -250,7 +295,13 @@ fn parse_outcome(reply: &Json) -> Result<Outcome> {
         Some("not_committed") => Outcome::NotCommitted(Rejection {
             sequence: parse_field(reply, "sequence")?,
             time_ms,
-            reason: serde_json::from_value(reply["reason"].clone())?,
+            reason: match reply["reason"].as_str() {
+                Some("expression_failed") => RejectionReason::ExpressionFailed(ExpressionFailure {
+                    location: parse_field::<String>(reply, "expression")?.parse()?,
+                    error: serde_json::from_value(reply["error"].clone())?,
+                }),
+                _ => serde_json::from_value(reply["reason"].clone())?,
+            },
             mutation_index: parse_optional_field(reply, "mutation_index")?,
             failed_checks: parse_list(reply, "failed_checks", |check| {
                 Ok(FailedCheck {

@@ -162,6 +162,7 @@ impl Workload {
                 max_ttl_ms: random.random_bool(0.5).then_some(3000),
                 initial_sequence: options.initial_sequence,
                 uses_large_values: random.random_ratio(1, 3) && burst_rate == 0.0,
+                uses_expressions: true,
             };
             let is_moved = run.regions.len() > 1 && random.random_ratio(1, 6);
             loads.push(Arc::new(DatabaseLoad {

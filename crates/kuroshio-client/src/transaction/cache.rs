@@ -127,7 +127,9 @@ impl<'a> CacheUpdate<'a> {
             Check::Versionstamp { key, .. } | Check::Equals { key, .. } | Check::Counter { key, .. } => {
                 Some(key.clone())
             }
-            Check::RangeUnchanged(_) | Check::CountAtMost { .. } => None,
+            Check::RangeUnchanged(_) | Check::CountAtMost { .. } | Check::Expression(_) | Check::Scope(_) => {
+                None
+            }
         }));
         let mut effects = Vec::<(Key, _)>::new();
         for (index, mutation) in bundle.mutations.iter().enumerate() {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use kuroshio_expression::compile_operation;
 use kuroshio_grpc::{HEARTBEAT_INTERVAL, RequestBatch, convert_to_status, decode_stream_request, v1};
 use kuroshio_proto::{Response, Unknown};
 use kuroshio_service::exchange::{Call, CallBatch, EncodedCall, Exchange, Reply, ReplyBatch};
@@ -97,11 +98,12 @@ pub fn open_exchange(
 /// Decodes a copy, because the keys of a waiting call would otherwise retain its whole message.
 fn decode_request(encoded_request: &[u8]) -> Result<Call, Status> {
     let encoded_bytes = encoded_request.len();
-    let (client_tag, mut request) =
+    let (client_tag, request) =
         decode_stream_request(Bytes::copy_from_slice(encoded_request)).map_err(convert_to_status)?;
-    if let Ok(request) = &mut request {
+    let request = request.and_then(|mut request| {
         set_paging(&mut request.operation);
-    }
+        compile_operation(&mut request.operation).map(|()| request)
+    });
     Ok(Call { client_tag, encoded_bytes, request })
 }
 

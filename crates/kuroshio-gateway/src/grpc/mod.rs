@@ -18,6 +18,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::{self, StreamExt};
 use kuroshio_catalog::{Access, Binding};
+use kuroshio_expression::compile_operation;
 use kuroshio_grpc::{DatabaseOperation, Kuroshio, KuroshioServer, RequestBatch, convert_to_status, v1};
 use kuroshio_proto::{InvalidRequest, Operation, OutcomeReply, Paging, RequestError};
 use kuroshio_service::{
@@ -147,6 +148,7 @@ impl GrpcApi {
             let body_bytes = message.encoded_len();
             let DatabaseOperation { database, incarnation, mut operation } = parse_message(message)?;
             set_paging(&mut operation);
+            compile_operation(&mut operation)?;
             let (access, binding) =
                 (get_required_access(&operation), Binding::for_operation(&operation, incarnation));
             let route = self.0.resolve_bound_database(&session, &database, access, binding).await?.route;

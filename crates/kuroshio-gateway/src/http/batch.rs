@@ -16,6 +16,7 @@ use bytes::Bytes;
 use futures::future::Either;
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
+use kuroshio_expression::compile_operation;
 use kuroshio_grpc::DatabaseOperation;
 use kuroshio_json::{
     CommitReply, CommitRequest, Element, ErrorReply, FromJson, MemoryMeter, ReadReply, ToJson,
@@ -166,7 +167,8 @@ impl FromJson for RequestLine {
 fn parse_commit(body: Element) -> Result<Operation, InvalidRequest> {
     let CommitRequest { request_id, bundle, read } = CommitRequest::from_json(body)?;
     bundle.validate_limits()?;
-    Ok(Operation::new_commit_with_read(require_request_id(request_id)?, bundle, read))
+    let mut operation = Operation::new_commit_with_read(require_request_id(request_id)?, bundle, read);
+    compile_operation(&mut operation).map(|()| operation)
 }
 
 fn parse_read(body: Element) -> Result<Operation, InvalidRequest> {

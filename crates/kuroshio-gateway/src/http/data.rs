@@ -8,6 +8,7 @@ use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use kuroshio_catalog::{Access, Binding};
+use kuroshio_expression::compile_operation;
 use kuroshio_json::{
     CommitReply, CommitRequest, Element, FromJson, ReadReply, ToJson, format_json, write_object,
 };
@@ -82,7 +83,8 @@ pub async fn commit_bundle<Form: FromJson + Into<CommitRequest> + Send + 'static
     let CommitRequest { request_id, bundle, read } = form.into();
     let request_id = require_request_id(request_id)?;
     bundle.validate_limits()?;
-    let operation = Operation::new_commit_with_read(request_id, bundle, read);
+    let mut operation = Operation::new_commit_with_read(request_id, bundle, read);
+    compile_operation(&mut operation)?;
     let excess_bytes = measure_commit_excess(&operation, get_body_bytes(&reservation));
     let _decoded_charge = service.charge_decoded_commit(&session, route, excess_bytes)?;
     drop(excess_reservation);

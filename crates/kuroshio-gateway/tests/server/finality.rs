@@ -14,7 +14,7 @@ use crate::grpc::{Fixture, authorize_request, get_reason};
 use crate::harness::*;
 
 /// Returns the `status` of `operation` with `body`, on its own route and in a batch.
-async fn fetch_statuses(gateway: &TestGateway, operation: &str, body: &[u8]) -> [String; 2] {
+pub async fn fetch_statuses(gateway: &TestGateway, operation: &str, body: &[u8]) -> [String; 2] {
     let send_body = |path: &str, body| fetch_json(gateway.build_request(Method::POST, path).body(body));
     let (_, reply) = send_body(&format!("/v1/databases/game/{operation}"), body.to_vec()).await;
     let line = [format!(r#"{{"database": "game", "{operation}": "#).as_bytes(), body, b"}"].concat();
@@ -70,7 +70,8 @@ fn protobuf_error_is_final_only_for_a_violated_constant() {
         let (_, result) = decode_stream_request(nest_fields(&[2], &commit).into()).unwrap();
         result.map_err(RequestError::from)
     };
-    let encode_mutation = |kind| nest_fields(&[4], &v1::Mutation { kind: Some(kind) }.encode_to_vec());
+    let encode_mutation =
+        |kind| nest_fields(&[4], &v1::Mutation { kind: Some(kind), ..Default::default() }.encode_to_vec());
     let score_update = v1::ScoreUpdate { prefix: key!["a"].0, member: key!["b"].0, score: 1, mode: 99 };
     for fields in [
         nest_fields(&[99], b""),

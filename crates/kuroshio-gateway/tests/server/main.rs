@@ -8,6 +8,7 @@ mod decoding;
 mod deferred_outcomes;
 mod delayed_input;
 mod exchange_limits;
+mod expressions;
 mod feed;
 mod feed_memory;
 mod feed_text;

@@ -4,7 +4,7 @@
 //! waiting for earlier ones to be durable. Resolving ends a batch early if its output is large, if a bundle
 //! needs a further fetch or if the database has used its slice; the remainder becomes the next batch.
 //!
-//! The keys of a score follow from other rows, so a batch with scores fetches in further rounds, until it lacks none.
+//! Computed keys and those of a score follow from other rows, so a batch with them fetches in further rounds, until it lacks none.
 //!
 //! After thousands of bundles that found all their keys in memory, a batch is resolved without a pass that pins its keys.
 //! That pass follows at its first missing key.
@@ -12,7 +12,9 @@
 use bytes::Bytes;
 use kuroshio_admission::{DiskPriority, release_bytes};
 use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_OUTPUT_BYTES, MAX_RANGE_KEY_COUNT};
-use kuroshio_proto::{Mutation, Outcome, RejectionReason, RequestId, Response, UnknownReason, Versionstamp};
+use kuroshio_proto::{
+    LoweredBundle, Mutation, Outcome, RejectionReason, RequestId, Response, UnknownReason, Versionstamp,
+};
 use kuroshio_state::export::LoggedBatch;
 use kuroshio_state::format::buffers::Buffer;
 use kuroshio_state::format::descriptor::{Contents, Descriptor, Header, TimedRecords, select_earliest};
@@ -252,6 +254,7 @@ impl Database {
                     }
                 }
                 Access::RankedSet => batch.scores.add_bundle(batch.next_index + index),
+                Access::ComputedKey => batch.scores.prediction.add_bundle(batch.next_index + index),
                 Access::Range(access) => {
                     if !access.range.is_empty() && !self.overlay.is_covered(&access.range.start) {
                         self.cached_bundle_count = 0;
@@ -273,8 +276,14 @@ impl Database {
         let mut scores = std::mem::take(&mut self.unresolved_batches[batch_index].scores);
         let earlier = self.unresolved_batches.range(..batch_index).map(|batch| &batch.scores);
         let UnresolvedBatch { bundles, header, .. } = &self.unresolved_batches[batch_index];
-        let keys =
-            scores.pin_next_round(bundles, header.sequence, earlier, &mut self.overlay, &mut context.work);
+        let keys = scores.pin_next_round(
+            bundles,
+            header.sequence,
+            header.time_ms,
+            earlier,
+            &mut self.overlay,
+            &mut context.work,
+        );
         self.unresolved_batches[batch_index].scores = scores;
         if keys.is_empty() {
             return Ok(());
@@ -464,7 +473,7 @@ impl Database {
             && matches!(evaluation.outcome, Outcome::Committed(_))
             && self.evaluated.contents.earliest_deadline_ms.is_some_and(|time_ms| time_ms <= resolved.time_ms)
         {
-            let grants = bundle.mutations.iter().filter_map(|mutation| match mutation {
+            let grants = bundle.mutations.iter().filter_map(|mutation| match mutation.get_template() {
                 Mutation::DeleteRange { range } if !range.is_empty() => Some(ExpiryGrant {
                     range: range.clone(),
                     remaining_key_count: MAX_RANGE_KEY_COUNT as usize,
@@ -541,6 +550,7 @@ impl Database {
             mut size_change_bytes,
             restored_record,
             purged_lease_ranges,
+            replacements,
             ..
         } = evaluation;
         let client_bundle = if let Work::Bundle(bundle) = &bundle.work { Some(bundle) } else { None };
@@ -561,7 +571,7 @@ impl Database {
                 let outcome_bytes = resolved.add_request_event(
                     write_count,
                     (index, request),
-                    client_bundle,
+                    client_bundle.map(|bundle| LoweredBundle { bundle, replacements: &replacements }),
                     outcome,
                     restored_record,
                 );

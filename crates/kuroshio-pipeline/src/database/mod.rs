@@ -11,6 +11,7 @@ mod closures;
 mod deferred_lookups;
 mod expansion;
 mod fetches;
+mod key_prediction;
 mod moves;
 mod parked_tasks;
 mod preloads;

@@ -11,6 +11,7 @@ use kuroshio_proto::{Key, Member, Mutation, ScoreMode, Value};
 use kuroshio_state::format::row::Row;
 use kuroshio_state::work::{OPERATION_NS, WorkMeter, estimate_copy_ns};
 
+use super::key_prediction::KeyPrediction;
 use crate::evaluator::{RowSource, Work, compute_score};
 use crate::overlay::Overlay;
 use crate::sequencer::StampedWork;
@@ -31,6 +32,8 @@ impl From<DamagedSet> for UnknownRow {
 
 #[derive(Default)]
 pub(super) struct ScorePrefetch {
+    /// It precedes the first round, because a score may be computed.
+    pub prediction: KeyPrediction,
     /// The bundles of which some keys are still unknown.
     bundle_indexes: Vec<usize>,
     round_count: usize,
@@ -47,12 +50,13 @@ impl ScorePrefetch {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.bundle_indexes.is_empty()
+        self.bundle_indexes.is_empty() && self.prediction.is_finished()
     }
 
     /// Returns the work of the next round, if the sets are small.
     pub fn estimate_round_ns(&self, bundles: &[StampedWork]) -> u64 {
-        let scores = self.bundle_indexes.iter().flat_map(|&index| iter_scores(bundles, index));
+        let scores =
+            self.bundle_indexes.iter().flat_map(|&index| iter_scores(bundles, &self.prediction, index));
         scores.map(|score| 3 * OPERATION_NS + (score.prefix.len() + score.member.as_key().len()) as u64).sum()
     }
 
@@ -61,20 +65,34 @@ impl ScorePrefetch {
         &mut self,
         bundles: &[StampedWork],
         sequence: u64,
+        time_ms: u64,
         earlier: impl Iterator<Item = &'a Self> + Clone,
         overlay: &mut Overlay,
         work: &mut WorkMeter,
     ) -> Vec<(Key, bool)> {
+        if !self.prediction.is_finished() {
+            let keys = self.prediction.pin_computed_keys(bundles, sequence, time_ms, overlay, work);
+            if self.prediction.is_finished() && !self.prediction.scores.is_empty() {
+                self.bundle_indexes.extend(self.prediction.scores.keys().map(|(index, _)| index));
+                self.bundle_indexes.sort_unstable();
+                self.bundle_indexes.dedup();
+            }
+            return keys;
+        }
         if self.round_count == 0 {
-            for score in self.bundle_indexes.iter().flat_map(|&index| iter_scores(bundles, index)) {
+            for score in
+                self.bundle_indexes.iter().flat_map(|&index| iter_scores(bundles, &self.prediction, index))
+            {
                 *self.inserted_bytes.entry(score.prefix.clone()).or_default() +=
                     estimate_entry_bytes(score.member);
             }
         }
         self.round_count += 1;
         let mut round = Round { overlay, sequence, missing_keys: Vec::new(), work };
-        let indexes = std::mem::take(&mut self.bundle_indexes);
-        let scores = Vec::from_iter(indexes.into_iter().flat_map(|index| iter_scores(bundles, index)));
+        let (indexes, prediction) =
+            (std::mem::take(&mut self.bundle_indexes), std::mem::take(&mut self.prediction));
+        let scores =
+            Vec::from_iter(indexes.into_iter().flat_map(|index| iter_scores(bundles, &prediction, index)));
         for group in scores.chunks(GROUP_SCORE_COUNT) {
             let mut keys =
                 Vec::from_iter(group.iter().map(|score| build_member_key(score.prefix, score.member)));
@@ -88,6 +106,7 @@ impl ScorePrefetch {
             round.overlay.prefetch_slots(keys.iter());
             keys.iter().for_each(|key| drop(round.pin_row(key)));
         }
+        self.prediction = prediction;
         // The first round may lack the row of the next id.
         for (prefix, size_bytes) in self.inserted_bytes.iter().filter(|_| self.round_count <= 2) {
             let start: usize = earlier.clone().filter_map(|batch| batch.inserted_bytes.get(prefix)).sum();
@@ -117,10 +136,18 @@ struct Score<'a> {
     submission: Option<(Position, ScoreMode)>,
 }
 
-fn iter_scores(bundles: &[StampedWork], bundle_index: usize) -> impl Iterator<Item = Score<'_>> {
+fn iter_scores<'a>(
+    bundles: &'a [StampedWork],
+    prediction: &'a KeyPrediction,
+    bundle_index: usize,
+) -> impl Iterator<Item = Score<'a>> {
     let StampedWork { work, versionstamp, .. } = &bundles[bundle_index];
     let mutations = if let Work::Bundle(bundle) = work { &bundle.mutations[..] } else { &[] };
-    mutations.iter().enumerate().filter_map(move |(index, mutation)| match mutation {
+    let mutations = mutations.iter().enumerate().filter_map(move |(index, mutation)| match mutation {
+        Mutation::Computed(_) => Some((index, prediction.scores.get(&(bundle_index, index))?)),
+        plain => Some((index, plain)),
+    });
+    mutations.filter_map(move |(index, mutation)| match mutation {
         Mutation::SetScore { prefix, member, score, mode } => {
             let submission = Some((Position::new(*score, versionstamp.sequence, index), *mode));
             Some(Score { bundle_index, prefix, member, submission })

@@ -43,12 +43,13 @@ impl Database {
             return Err(Interruption::Postponed);
         }
         let Some(chunks) = list_chunks(bundle, &self.overlay)? else { return Ok(None) };
+        let cluster_version = context.config.cluster_version;
         if is_inline {
             context.work.charge_work(BYTE_WORK_NS * size_bytes as u64);
-            return Ok(decode_chunks(chunks, sequence));
+            return Ok(decode_chunks(chunks, sequence, cluster_version));
         }
         self.upload_job = UploadJob::Running;
-        self.start_job(Task::DecodeUpload { chunks, sequence, record: None }, context);
+        self.start_job(Task::DecodeUpload { chunks, sequence, cluster_version, record: None }, context);
         Err(Interruption::Postponed)
     }
 }

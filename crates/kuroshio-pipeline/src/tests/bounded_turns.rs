@@ -8,6 +8,7 @@ use kuroshio_proto::*;
 use kuroshio_storage::MemoryStore;
 
 use super::host::Host;
+use super::json_bundles::parse_bundle;
 use super::scenarios::{DATABASE, build_add, build_set};
 use crate::PipelineConfig;
 
@@ -105,6 +106,30 @@ fn turn_evaluates_few_maximal_patches_whether_or_not_they_commit() {
         let patches = [vec![build_patch(i64::MAX); PATCH_COUNT - 1], vec![build_patch(max)]].concat();
         let setup = [vec![Mutation::Set { key: key!["map"], value: value.clone(), expiry: None }]];
         assert_bounded_bundles(SPREADS, &setup, &patches);
+    }
+}
+
+#[test]
+fn turn_evaluates_few_maximal_expressions_whether_or_not_they_have_a_value() {
+    let value = Value::Json(format!("[{}0]", "0,".repeat(16_000)).into());
+    let setup = [vec![Mutation::Set { key: key!["list"], value, expiry: None }]];
+    let comparisons = ["small < large"; 50].join(" && ");
+    for (source, check_count) in
+        [("size(list) > 0", 100), ("size(list + list + list) > 0", 100), (&comparisons, 40)]
+    {
+        let checks = vec![serde_json::json!({"expression": source}); check_count];
+        let parameters = serde_json::json!({"small": 1e-300, "large": 1e300});
+        let bundle = parse_bundle(
+            serde_json::json!({"rows": {"list": ["list"]}, "parameters": parameters, "checks": checks}),
+        );
+        for (database_count, bundle_count) in [(1, 40), (40, 1)] {
+            let mut host = start_loaded_host(database_count, &setup);
+            for database in iter_databases(database_count).flat_map(|database| vec![database; bundle_count]) {
+                let id = host.generate_id();
+                host.send_request(database, Operation::new_commit(id, bundle.clone()));
+            }
+            host.assert_bounded_turns(3, 12);
+        }
     }
 }
 

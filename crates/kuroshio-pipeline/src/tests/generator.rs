@@ -1,6 +1,7 @@
 //! Random operations on a small key space, so that they conflict often.
 
 use bytes::Bytes;
+use kuroshio_checker::{NamedRows, add_expressions};
 use kuroshio_proto::{
     Bounds, Bundle, Check, Consistency, CounterOperation, DatabaseSettings, Expiry, Key, KeyRange, Mutation,
     RangeRead, RangeToken, ReadRequest, RequestId, Value, key,
@@ -95,10 +96,16 @@ impl Generator {
     /// Derives versionstamps and values from `state`, so that checks often pass.
     pub fn generate_bundle(&mut self, state: &State, tokens: &[RangeToken]) -> Bundle {
         let max_check_count = self.choose_value(&[0, 1, 3]);
-        Bundle {
+        let bundle = Bundle {
             checks: self.generate_list(max_check_count, |generator| generator.generate_check(state, tokens)),
             mutations: self.generate_list(4, Self::generate_mutation),
+        };
+        if self.random.random_bool(0.8) {
+            return bundle;
         }
+        let counters = [self.generate_key(), self.generate_key()];
+        let rows = NamedRows { counters, document: key!["document"], value: self.generate_key() };
+        add_expressions(bundle, rows, self.key_count, &mut self.random)
     }
 
     fn generate_check(&mut self, state: &State, tokens: &[RangeToken]) -> Check {

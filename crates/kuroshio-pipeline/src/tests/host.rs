@@ -107,7 +107,8 @@ impl Host {
     }
 
     /// Returns the token of the reply.
-    pub fn send_request(&mut self, database: DatabaseId, operation: Operation) -> u64 {
+    pub fn send_request(&mut self, database: DatabaseId, mut operation: Operation) -> u64 {
+        kuroshio_expression::compile_operation(&mut operation).unwrap();
         self.request_count += 1;
         let address = ReplyAddress { node: NodeId(1), token: self.request_count };
         self.pipeline.handle_request(self.now, address, database, operation);

@@ -468,11 +468,11 @@ impl Simulation {
             }
             let path = match result {
                 Ok(Response::Outcome(Outcome::NotCommitted(rejection))) => format!("{:?}", rejection.reason),
-                Ok(response) => format!("{response:?}").split('(').next().unwrap().to_owned(),
+                Ok(response) => format!("{response:?}"),
                 Err(RequestError::Unknown(unknown)) => format!("{:?}", unknown.reason),
                 Err(error) => panic!("unexpected error {error}"),
             };
-            self.count_path(&path, 1);
+            self.count_path(path.split('(').next().unwrap(), 1);
         }
     }
 }
@@ -829,7 +829,7 @@ fn pipeline_equals_serial_oracle_under_random_schedules() {
     let expected_paths = "Outcome Read Changes Database CheckFailed Cancelled TypeMismatch Overflow OutOfBounds \
         TooFewEntries KeyExists QuotaExceeded Overloaded RateLimited NotSeen DatabaseNotFound RequestIdConflict \
         RequestIdExpired FeedTrimmed parallel_batch expired_key discarded_entry checkpoint partial_fetch outdated_fetch \
-        failed_task";
+        failed_task ExpressionFailed";
     for path in expected_paths.split_whitespace() {
         assert!(path_counts.get(path).is_some_and(|count| *count > 0), "no seed reached {path}");
     }

@@ -23,6 +23,8 @@ mod claims;
 mod commit_reads;
 #[path = "erasures.rs"]
 mod erasures;
+#[path = "expressions.rs"]
+mod expressions;
 #[path = "imports.rs"]
 mod imports;
 #[path = "lease_removals.rs"]

@@ -31,6 +31,8 @@ pub fn execute_within_quota(
 pub fn defer_deadlines(bundle: &Bundle, wall_ms: u64, time_ms: u64) -> Bundle {
     let mut bundle = bundle.clone();
     for mutation in &mut bundle.mutations {
+        let mutation =
+            if let Mutation::Computed(computed) = mutation { &mut computed.template } else { mutation };
         if let Mutation::Set { expiry, .. }
         | Mutation::Counter { expiry, .. }
         | Mutation::Push { expiry, .. }

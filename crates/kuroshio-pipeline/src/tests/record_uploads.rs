@@ -124,3 +124,44 @@ fn large_upload_is_decoded_in_a_job() {
     }
     assert!(has_decoding_job);
 }
+
+#[test]
+fn outcome_of_expressions_is_recorded_only_from_cluster_version_9() {
+    let row_keys = vec![key!["k".repeat(MAX_KEY_BYTES - 2)]; MAX_NAMED_ROW_COUNT];
+    let build_commit =
+        |result| Outcome::Committed(Commit { versionstamp: VERSIONSTAMP, time_ms: 1, results: vec![result] });
+    let failure =
+        ExpressionFailure { location: ExpressionLocation::Check(0), error: ExpressionError::Overflow };
+    let reason = RejectionReason::ExpressionFailed(failure);
+    for (outcome, result_keys) in [
+        (build_commit(MutationResult::Skipped), Vec::new()),
+        (
+            build_commit(MutationResult::Value("text".into())),
+            vec![transfer::build_return_key(row_keys.iter())],
+        ),
+        (
+            Outcome::NotCommitted(Rejection {
+                sequence: 1,
+                time_ms: 1,
+                reason,
+                mutation_index: None,
+                failed_checks: Vec::new(),
+            }),
+            Vec::new(),
+        ),
+    ] {
+        let record = codec::encode(&ExportedOutcome::from_record(None, outcome.clone(), result_keys));
+        for cluster_version in [ProtocolVersion::V8, ProtocolVersion::V9] {
+            let settings = DatabaseSettings { load_id: Some(LOAD_ID), ..Default::default() };
+            // A database with partitions always has version 9.
+            let mut host = crate::tests::scenarios::start_host(
+                PipelineConfig { cluster_version, ..Default::default() },
+                settings,
+            );
+            let token = send_load_bundle(&mut host, Vec::new(), build_load_key(LOAD_ID), record.clone());
+            host.run_until_idle();
+            let is_recorded = host.replies[&token].as_ref().unwrap().get_outcome() == Some(&outcome);
+            assert_eq!(is_recorded, cluster_version == ProtocolVersion::V9, "{outcome:?}");
+        }
+    }
+}

@@ -4,6 +4,7 @@
 //! lists an erasure until a *sweep* has visited all records, and meanwhile every reader of a record applies an
 //! [`ErasureFilter`]. One sweep serves all erasures that precede its start.
 
+use kuroshio_proto::transfer::{RETURN_KEY_TAG, parse_return_key};
 use kuroshio_proto::{Entry, Erasure, Key, KeyRange, MutationResult, Outcome};
 use kuroshio_storage::StorageError;
 use serde::{Deserialize, Serialize};
@@ -122,6 +123,9 @@ impl ErasureFilter {
                 }
             }
             Outcome::Committed(commit) => {
+                // Any named row may have contributed to a return, so all returns of a bundle are erased together.
+                let row_keys = result_keys.iter().find_map(|key| parse_return_key(key));
+                let are_returns_erased = row_keys.is_none_or(|keys| keys.into_iter().any(is_erased));
                 let mut keys = std::mem::take(result_keys).into_iter();
                 for result in &mut commit.results {
                     let is_counter = matches!(result, MutationResult::Value(_));
@@ -135,7 +139,13 @@ impl ErasureFilter {
                             is_counter
                                 && self.erasures.iter().any(|erasure| sequence < erasure.before_sequence)
                         },
-                        is_erased,
+                        |key| {
+                            if key.starts_with(&[RETURN_KEY_TAG]) {
+                                are_returns_erased
+                            } else {
+                                is_erased(key)
+                            }
+                        },
                     );
                     if is_covered {
                         (*result, has_changed) = (MutationResult::Erased, true);

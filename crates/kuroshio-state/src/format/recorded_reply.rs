@@ -1,7 +1,7 @@
 //! The reply in a request record: an encoded `OperationResult`, after up to two prefixes.
 //!
 //! 1. A restored record has a [`RestoredPrefix`], because its outcome has a sequence number of another database.
-//! 2. An outcome does not name the keys of its counters and scores, by which an erasure finds them. So a tag and those
+//! 2. An outcome does not name the keys of its counters, scores and returns, by which an erasure finds them. So a tag and those
 //!    *result keys* precede it. The records of release `08ba9a9b` and earlier lack them. An outcome that
 //!    [resembles a substitute's](super::legacy_restore) has the tag without keys. If a pop has moved entries, the
 //!    keys end with one *destination* for each pop and claim; see [`build_destination`]. Release `3fea47d4` ignores those.
@@ -9,8 +9,10 @@
 use std::borrow::Cow;
 
 use kuroshio_proto::rank_tree::build_member_key;
-use kuroshio_proto::transfer::RequestStatus;
-use kuroshio_proto::{Bundle, Key, Mutation, MutationResult, OperationResult, Outcome, Response, codec};
+use kuroshio_proto::transfer::{RETURN_KEY_TAG, RequestStatus, build_return_key};
+use kuroshio_proto::{
+    Key, LoweredBundle, Mutation, MutationResult, OperationResult, Outcome, Response, Scope, codec,
+};
 use kuroshio_storage::StorageError;
 
 use super::legacy_restore::find_substitute_status;
@@ -115,20 +117,29 @@ pub fn decode_record_sequence(reply: &[u8]) -> Result<u64, StorageError> {
 }
 
 /// Iterates over the result keys of `bundle`, whose outcome is `outcome`.
-fn iter_result_keys<'a>(bundle: &'a Bundle, outcome: &'a Outcome) -> impl Iterator<Item = Cow<'a, Key>> {
+fn iter_result_keys<'a>(
+    bundle: LoweredBundle<'a>,
+    outcome: &'a Outcome,
+) -> impl Iterator<Item = Cow<'a, Key>> {
     let results = if let Outcome::Committed(commit) = outcome { &commit.results[..] } else { &[] };
-    let mutations = if let Outcome::Committed(_) = outcome { &bundle.mutations[..] } else { &[] };
-    let destinations = mutations.iter().zip(results).filter_map(|pair| match pair {
-        (Mutation::Pop { prefix, into: Some(into), .. }, MutationResult::Entries(entries))
+    // A rejection has no results, and its bundle is not lowered.
+    let pairs = results.iter().zip(bundle.iter_mutations());
+    let destinations = pairs.clone().filter_map(|pair| match pair {
+        (MutationResult::Entries(entries), Some(Mutation::Pop { prefix, into: Some(into), .. }))
             if !entries.is_empty() =>
         {
             Some(build_destination(prefix, into))
         }
-        (_, MutationResult::Entries(_)) => Some(Key::default()),
+        (MutationResult::Entries(_), _) => Some(Key::default()),
         _ => None,
     });
     let has_destination = destinations.clone().any(|destination| !destination.is_empty());
-    let value_keys = mutations.iter().filter_map(|mutation| match mutation {
+    let mut is_first_return = true;
+    let value_keys = pairs.filter_map(move |(_, mutation)| match mutation? {
+        Mutation::Return { .. } if std::mem::take(&mut is_first_return) => Some(Cow::Owned(
+            build_return_key(bundle.bundle.get_scope().into_iter().flat_map(Scope::iter_row_keys)),
+        )),
+        Mutation::Return { .. } => Some(Cow::Owned(Key::copy_from_slice(&[RETURN_KEY_TAG]))),
         Mutation::Counter { key, .. } => Some(Cow::Borrowed(key)),
         Mutation::SetScore { prefix, member, .. } => Some(Cow::Owned(build_member_key(prefix, member))),
         _ => None,
@@ -148,7 +159,7 @@ pub fn build_moved_key(destination: &Key, key: &Key) -> Option<Vec<u8>> {
 }
 
 /// Appends the prefix that `outcome` of `bundle` needs, if any.
-pub fn append_result_keys(bundle: &Bundle, outcome: &Outcome, output: &mut Vec<u8>) {
+pub fn append_result_keys(bundle: LoweredBundle<'_>, outcome: &Outcome, output: &mut Vec<u8>) {
     let key_count = iter_result_keys(bundle, outcome).count();
     if key_count > 0 || find_substitute_status(outcome).is_some() {
         codec::encode_into(&(KEYS_TAG, key_count), output);
@@ -157,7 +168,7 @@ pub fn append_result_keys(bundle: &Bundle, outcome: &Outcome, output: &mut Vec<u
 }
 
 /// Returns the size of the output of [`append_result_keys`].
-pub fn measure_result_keys(bundle: &Bundle, outcome: &Outcome) -> usize {
+pub fn measure_result_keys(bundle: LoweredBundle<'_>, outcome: &Outcome) -> usize {
     let add_key = |(count, size_bytes), key: Cow<'_, Key>| (count + 1, size_bytes + measure_slice(key.len()));
     match iter_result_keys(bundle, outcome).fold((0, 0), add_key) {
         (0, _) if find_substitute_status(outcome).is_none() => 0,

@@ -1,6 +1,6 @@
 //! Patches of a few documents, which are reset often enough to stay small.
 
-use kuroshio_proto::{JsonText, Mutation, PatchAction, PatchOperation, Value, key};
+use kuroshio_proto::{JsonText, Key, Mutation, PatchAction, PatchOperation, Value, key};
 use rand::Rng;
 
 use super::Generator;
@@ -12,8 +12,12 @@ const POINTERS: [&str; 8] =
 const OPERANDS: [&str; 6] = ["1", "3", "-2.25", "null", "\"é\\n\"", "[{}]"];
 
 impl Generator {
+    pub(super) fn generate_document_key(&mut self) -> Key {
+        key!["document", self.random.random_range(0..DOCUMENT_COUNT)]
+    }
+
     pub(super) fn generate_document_mutation(&mut self) -> Mutation {
-        let mut key = key!["document", self.random.random_range(0..DOCUMENT_COUNT)];
+        let mut key = self.generate_document_key();
         match self.random.random_range(0..12) {
             0..3 => {
                 let value = Value::Json(INITIAL_DOCUMENT.into());

@@ -13,6 +13,7 @@ pub(super) struct SerialServer {
     pub(super) database: SerialDatabase,
     /// The bundle is `None` for a cancellation.
     pub(super) records: BTreeMap<RequestId, (Option<Bundle>, Outcome)>,
+    lowered_bundles: BTreeMap<RequestId, Bundle>,
     pub(super) now_us: u64,
     pub(super) history: History,
 }
@@ -25,7 +26,13 @@ impl SerialServer {
             ..ClockBounds::for_correct_majority(ORIGIN_UNIX_MS, 10)
         };
         let history = History::new(HistoryOptions { clock: Some(clock), ..HistoryOptions::default() });
-        Self { database: SerialDatabase::new(1), records: BTreeMap::new(), now_us: 0, history }
+        Self {
+            database: SerialDatabase::new(1),
+            records: BTreeMap::new(),
+            lowered_bundles: BTreeMap::new(),
+            now_us: 0,
+            history,
+        }
     }
 
     /// Executes and records `operation`, strictly after all earlier calls.
@@ -110,6 +117,9 @@ impl SerialServer {
                 _ => Ok(Response::Outcome(outcome.clone())),
             };
         }
+        self.database.model.time_ms = self.get_time_ms();
+        let lowered = bundle.map(|bundle| self.database.model.lower_bundle(bundle).into_owned());
+        self.lowered_bundles.extend(lowered.map(|lowered| (request_id.clone(), lowered)));
         let outcome = self.database.execute_request(bundle, self.get_time_ms());
         if let (Some(bundle), Outcome::Committed(_)) = (bundle, &outcome) {
             iter_erased_ranges(bundle).for_each(|range| self.erase_range(range));
@@ -119,8 +129,8 @@ impl SerialServer {
     }
 
     pub(super) fn erase_range(&mut self, range: &KeyRange) {
-        for (bundle, outcome) in self.records.values_mut() {
-            if let Some(bundle) = bundle {
+        for (request_id, (_, outcome)) in &mut self.records {
+            if let Some(bundle) = self.lowered_bundles.get(request_id) {
                 *outcome = erase_values(outcome, bundle, |_, key| covers_key(range, key));
             }
         }

@@ -78,6 +78,7 @@ fn generated_histories_pass_and_reach_every_rejection_reason() {
             [
                 "Cancelled",
                 "CheckFailed",
+                "ExpressionFailed",
                 "KeyExists",
                 "OutOfBounds",
                 "Overflow",

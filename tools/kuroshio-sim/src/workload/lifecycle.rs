@@ -55,7 +55,11 @@ impl LifecycleWorkload {
         let mut random = handle.fork_random();
         let lifecycle = Lifecycle {
             client: DatabaseClient::new(simulation, route, DatabaseSettings::default()),
-            generator: RefCell::new(Generator::new(random.random(), GeneratorOptions::default())),
+            // Without a model of the rows, the test of erasures cannot know a computed key.
+            generator: RefCell::new(Generator::new(
+                random.random(),
+                GeneratorOptions { uses_expressions: false, ..GeneratorOptions::default() },
+            )),
             random: RefCell::new(random),
             handle,
             last_sequence: Cell::new(0),

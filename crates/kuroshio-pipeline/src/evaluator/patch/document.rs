@@ -7,7 +7,9 @@ use std::borrow::Cow;
 use std::cell::OnceCell;
 
 use super::members::Members;
-use super::scanner::{Scanner, measure_string};
+use kuroshio_proto::measure_json_string;
+
+use super::scanner::Scanner;
 
 #[derive(Clone)]
 pub(super) enum Node<'a> {
@@ -36,7 +38,7 @@ impl<'a> Field<'a> {
     /// An inserted field has its name from the start.
     fn decode_name(&self) -> Option<Cow<'a, str>> {
         let Cow::Borrowed(text) = self.text else { return None };
-        let quoted_name = text.get(..measure_string(text.as_bytes()))?;
+        let quoted_name = text.get(..measure_json_string(text.as_bytes()))?;
         let content = quoted_name.strip_prefix('"')?.strip_suffix('"')?;
         match content.bytes().any(|byte| byte == b'\\') {
             true => serde_json::from_str(quoted_name).ok().map(Cow::Owned),
@@ -46,7 +48,7 @@ impl<'a> Field<'a> {
 
     fn parse_value(&mut self) -> Option<&mut Node<'a>> {
         if let (&Cow::Borrowed(text), None) = (&self.text, &self.value) {
-            let (label, value) = text.split_at_checked(measure_string(text.as_bytes()) + 1)?;
+            let (label, value) = text.split_at_checked(measure_json_string(text.as_bytes()) + 1)?;
             (self.text, self.value) = (label.into(), Some(Box::new(Node::Text(value))));
         }
         self.value.as_deref_mut()

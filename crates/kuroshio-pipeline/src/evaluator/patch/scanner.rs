@@ -6,6 +6,7 @@
 use std::marker::PhantomData;
 
 use foldhash::HashMap;
+use kuroshio_proto::measure_json_string;
 
 use super::members::Members;
 
@@ -39,7 +40,7 @@ impl<'a> Scanner<'a> {
             }
             let mut length = 1;
             match byte {
-                b'"' => length = measure_string(&text[index..]),
+                b'"' => length = measure_json_string(&text[index..]),
                 b'[' | b'{' => match self.lengths.get(&(address + index)) {
                     Some(&container_length) => length = container_length,
                     None => {
@@ -73,42 +74,11 @@ impl<'a> Scanner<'a> {
     }
 }
 
-/// Most strings are short, and end sooner than a call of `memchr2` would, so their words are tested first.
-#[inline]
-fn find_quote_or_backslash(text: &[u8]) -> Option<usize> {
-    const LOW_BITS: u64 = u64::MAX / 0xff;
-    // The lowest byte that equals `byte` is the lowest one with its high bit set.
-    let match_byte = |word: u64, byte: u8| {
-        let difference = word ^ (LOW_BITS * u64::from(byte));
-        difference.wrapping_sub(LOW_BITS) & !difference & (LOW_BITS << 7)
-    };
-    for (index, word) in text.as_chunks().0.iter().take(4).map(|word| u64::from_le_bytes(*word)).enumerate() {
-        let matches = match_byte(word, b'"') | match_byte(word, b'\\');
-        if matches != 0 {
-            return Some(8 * index + matches.trailing_zeros() as usize / 8);
-        }
-    }
-    memchr::memchr2(b'"', b'\\', text)
-}
-
-/// Returns the length, with both quotes, of the string at the start of `text`.
-#[inline]
-pub(super) fn measure_string(text: &[u8]) -> usize {
-    let mut index = 1;
-    while let Some(offset) = text.get(index..).and_then(find_quote_or_backslash) {
-        if text[index + offset] == b'"' {
-            return index + offset + 1;
-        }
-        index += offset + 2;
-    }
-    text.len()
-}
-
 pub(super) fn measure_depth(text: &str) -> usize {
     let (text, mut index, mut depth, mut max_depth) = (text.as_bytes(), 0, 0_usize, 0);
     while let Some(byte) = text.get(index) {
         match byte {
-            b'"' => index += measure_string(&text[index..]) - 1,
+            b'"' => index += measure_json_string(&text[index..]) - 1,
             b'[' | b'{' => (depth, max_depth) = (depth + 1, max_depth.max(depth + 1)),
             b']' | b'}' => depth = depth.saturating_sub(1),
             _ => {}

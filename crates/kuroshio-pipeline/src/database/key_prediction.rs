@@ -1,0 +1,89 @@
+//! Predicts the computed keys and scores of a batch once its named rows are in memory, so that one round fetches all their rows.
+//! Otherwise each bundle with a cold key would end its batch, and wait for a fetch of its own.
+//!
+//! A prediction sees the evaluated state, which earlier bundles may still change. It only selects rows to fetch: the evaluation
+//! lowers each mutation again, and fetches what is still missing.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+use kuroshio_expression::Evaluator;
+use kuroshio_proto::{Key, Mutation};
+use kuroshio_state::work::{OPERATION_NS, WorkMeter};
+use smallvec::SmallVec;
+
+use crate::evaluator::{
+    Access, EXPRESSION_BYTE_NS, RowSource, Work, needs_prediction, visit_mutation_accesses,
+};
+use crate::overlay::Overlay;
+use crate::sequencer::StampedWork;
+
+/// The work for one bundle. A longer prediction would cost more than the fetch that it saves.
+const MAX_EVALUATED_BYTES: usize = 64 << 10;
+
+#[derive(Default)]
+pub(super) struct KeyPrediction {
+    /// The bundles without a prediction yet.
+    bundle_indexes: VecDeque<usize>,
+    /// The predicted changes of ranked sets, by the indexes of their bundle and their mutation.
+    pub scores: HashMap<(usize, usize), Mutation>,
+}
+
+impl KeyPrediction {
+    /// Bundles are added in order, once for each mutation that needs a prediction.
+    pub fn add_bundle(&mut self, index: usize) {
+        if self.bundle_indexes.back() != Some(&index) {
+            self.bundle_indexes.push_back(index);
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.bundle_indexes.is_empty()
+    }
+
+    /// Pins predicted keys until `sequence`, as far as the slice lasts. Returns those that must be fetched.
+    pub fn pin_computed_keys(
+        &mut self,
+        bundles: &[StampedWork],
+        sequence: u64,
+        time_ms: u64,
+        overlay: &mut Overlay,
+        work: &mut WorkMeter,
+    ) -> Vec<(Key, bool)> {
+        let mut missing_keys = Vec::new();
+        while let Some(bundle_index) = self.bundle_indexes.pop_front_if(|_| !work.is_slice_spent()) {
+            let StampedWork { work: Work::Bundle(bundle), versionstamp, .. } = &bundles[bundle_index] else {
+                continue;
+            };
+            let Some(scope) = bundle.get_scope() else { continue };
+            let rows = SmallVec::<[_; 4]>::from_iter(scope.iter_row_keys().map(|key| {
+                overlay.get_row(key).flatten().filter(|row| row.is_live_at(time_ms))?.get_value().cloned()
+            }));
+            let mut evaluator = Evaluator::new(scope, &rows, time_ms, MAX_EVALUATED_BYTES, 0);
+            for (index, computed) in
+                bundle.iter_computed_mutations().filter(|(_, computed)| needs_prediction(computed))
+            {
+                let Some(mutation) = evaluator.predict_mutation(computed) else { continue };
+                work.charge_work(OPERATION_NS);
+                visit_mutation_accesses(&mutation, index, *versionstamp, &mut |access| match access {
+                    Access::Key { key, needs_value } => {
+                        // Only a later batch may be fetching a key that is already pinned.
+                        if overlay.pin_key(key, needs_value, sequence)
+                            || overlay.get_row_metadata(key).is_none()
+                        {
+                            missing_keys.push((key.clone(), needs_value));
+                        }
+                    }
+                    Access::RankedSet => drop(self.scores.insert((bundle_index, index), mutation.clone())),
+                    // The rows of a queue stay in memory after its first fetch.
+                    Access::Range(_) | Access::ComputedKey => {}
+                });
+            }
+            let evaluated_bytes = evaluator.get_evaluated_bytes().min(MAX_EVALUATED_BYTES) as u64;
+            work.charge_work(OPERATION_NS * (1 + rows.len() as u64) + EXPRESSION_BYTE_NS * evaluated_bytes);
+        }
+        missing_keys.sort_unstable();
+        missing_keys.dedup();
+        missing_keys
+    }
+}
