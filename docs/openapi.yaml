@@ -113,7 +113,6 @@ paths:
           headers:
             Kuroshio-Gateway: {$ref: "#/components/headers/Gateway"}
             Kuroshio-Preferred-Gateway: {$ref: "#/components/headers/PreferredGateway"}
-            Kuroshio-Credit-Count: {$ref: "#/components/headers/CreditCount"}
           content: {application/json: {schema: {$ref: "#/components/schemas/ReadReply"}}}
         default: {$ref: "#/components/responses/Error"}
 
@@ -655,7 +654,6 @@ components:
   headers:
     Gateway: {description: "The id of the answering node, if it names preferred gateways.", schema: {type: integer, format: int64}}
     ClientAddress: {description: "The address from which the node got the request, unless it has no_http_proxy. A refusal excludes an effect only if this is absent or the client's own.", schema: {type: string}}
-    CreditCount: {description: "While the database is overloaded, the number of such calls that may replace this one.", schema: {type: integer, format: int64}}
     PreferredGateway: {description: "The id of the database's preferred gateway, if it has one.", schema: {type: integer, format: int64}}
 
   responses:
@@ -664,7 +662,6 @@ components:
       headers:
         Kuroshio-Gateway: {$ref: "#/components/headers/Gateway"}
         Kuroshio-Preferred-Gateway: {$ref: "#/components/headers/PreferredGateway"}
-        Kuroshio-Credit-Count: {$ref: "#/components/headers/CreditCount"}
       content:
         application/json:
           schema: {oneOf: [$ref: "#/components/schemas/Committed", $ref: "#/components/schemas/Rejected"]}
@@ -673,7 +670,6 @@ components:
       headers:
         Retry-After: {description: Seconds to wait. Present with 429 and 503., schema: {type: integer, format: int64}}
         Kuroshio-Client-Address: {$ref: "#/components/headers/ClientAddress"}
-        Kuroshio-Credit-Count: {$ref: "#/components/headers/CreditCount"}
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     Changes:
       description: Consecutive events.
@@ -1291,7 +1287,6 @@ components:
         index: {type: integer, format: int64, minimum: 0}
         status_code: {type: integer, format: int64}
         preferred_gateway: {type: integer, format: int64}
-        credit_count: {type: integer, format: int64, minimum: 0}
         body:
           anyOf:
             - $ref: "#/components/schemas/Committed"

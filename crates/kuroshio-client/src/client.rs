@@ -12,6 +12,7 @@ use prost::Message;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 
+use crate::backlog::FlowKey;
 use crate::binding::BindingTable;
 use crate::connection::{Connection, GatewayStub, SharedState, run_timers};
 use crate::dispatcher::{CallOptions, Deadline};
@@ -19,7 +20,6 @@ use crate::feed_groups::FeedGroups;
 use crate::pause_detection::detect_pauses;
 use crate::ranking::run_comparisons;
 use crate::sequence_table::SequenceTable;
-use crate::throttle::ThrottleKey;
 use crate::transaction::{TransactionQueues, ValueCache};
 use crate::{ClientConfig, ClientMetrics, Database};
 
@@ -189,7 +189,7 @@ impl Client {
         let start_result = shared.dispatcher.lock().start_call(
             now_ms,
             tag,
-            ThrottleKey { database: database.clone(), class },
+            FlowKey { database: database.clone(), class },
             request.into(),
             CallOptions { wait_ms, is_bulk, deadline },
             sender,

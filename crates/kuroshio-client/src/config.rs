@@ -13,12 +13,13 @@ pub struct ClientConfig {
     pub authority_pem: Option<String>,
     /// Whether an `http` URL may name another machine, so that the token and the data cross the network unencrypted.
     pub allow_plaintext: bool,
-    /// The time without a reply after which a request is sent again. Earlier attempts can still complete the call.
+    /// The time without a reply after which a call's gateway is checked. If that is not ready, the call also goes to another.
+    /// An administrative request is sent again in any case.
     pub attempt_timeout: Duration,
     /// The time after which a call ends with the unknown reason `Timeout`, or with that of its last refusal.
     pub total_timeout: Duration,
-    /// The excess of a database ends with `Overloaded` once its backlog has grown for this time, and needs as long to drain. A
-    /// burst, a stall and a fixed concurrency cause no lasting growth.
+    /// The longest time for which a call waits in the client while its database answers earlier calls. It then ends with
+    /// `Overloaded`, or at once if the queue cannot drain in this time.
     pub overload_timeout: Duration,
     /// The time to open a stream to one gateway.
     pub connect_timeout: Duration,
@@ -28,7 +29,7 @@ pub struct ClientConfig {
     /// The retries per second, after refusals and attempt timeouts, that are permitted while no call succeeds.
     /// Successful calls add to the budget. `u32::MAX` in effect disables it.
     pub min_retries_per_s: u32,
-    /// The number of unfinished calls at which a new call fails with `Overloaded`.
+    /// The number of unfinished calls at which a new call, or the newest one of a longer queue, fails with `Overloaded`.
     pub max_pending_call_count: usize,
     /// The capacity of the cache of [`Database::transact`](crate::Database::transact), over all databases. Every read and
     /// commit updates it, which 0 disables.
@@ -50,7 +51,7 @@ impl ClientConfig {
             allow_plaintext: false,
             attempt_timeout: Duration::from_secs(2),
             total_timeout: Duration::from_secs(30),
-            overload_timeout: Duration::from_millis(700),
+            overload_timeout: Duration::from_secs(30),
             connect_timeout: Duration::from_secs(5),
             silence_timeout: Duration::from_millis(300),
             min_retries_per_s: 1000,

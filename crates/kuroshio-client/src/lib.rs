@@ -23,6 +23,7 @@
 
 mod admin;
 mod affinity;
+mod backlog;
 mod backup;
 mod binding;
 mod builder;
@@ -42,7 +43,6 @@ mod plaintext;
 mod ranking;
 mod retry;
 mod sequence_table;
-mod throttle;
 mod token;
 mod transaction;
 mod transport;

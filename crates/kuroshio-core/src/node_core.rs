@@ -345,11 +345,11 @@ impl NodeCore {
                         outputs,
                     );
                 }
-                RouterOutput::Result(Caller { sink, tag, sample_start }, result, credit_count) => {
+                RouterOutput::Result(Caller { sink, tag, sample_start }, result, _) => {
                     outputs
                         .request_samples
                         .extend(sample_start.map(|start| start.finish_sample(now, &result)));
-                    outputs.results.push_item(sink, Delivery { tag, result, credit_count }, Arc::ptr_eq);
+                    outputs.results.push_item(sink, Delivery { tag, result }, Arc::ptr_eq);
                 }
             }
         }

@@ -31,14 +31,12 @@ pub struct Delivery {
     pub tag: u64,
     /// See [`decode_result`].
     pub result: Bytes,
-    /// While the request's flow is overloaded, the number of requests that the caller may submit in place of this one.
-    pub credit_count: Option<u8>,
 }
 
 impl Delivery {
-    /// Returns the `result` of a flow that needs no credits.
+    /// Returns the `result` of the submission `tag`.
     pub fn new(tag: u64, result: Bytes) -> Self {
-        Self { tag, result, credit_count: None }
+        Self { tag, result }
     }
 }
 

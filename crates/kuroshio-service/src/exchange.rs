@@ -89,8 +89,6 @@ pub struct Reply {
     pub events: Vec<Arc<SharedEvent>>,
     /// The gateway with the shortest path to the database.
     pub preferred_gateway: Option<NodeId>,
-    /// See [`kuroshio_routing::Delivery::credit_count`].
-    pub credit_count: Option<u8>,
     /// For [`ReplyQueue::defer_reply`].
     pub write: Option<Box<RetainedRequest>>,
 }
@@ -103,7 +101,6 @@ impl Reply {
             result: Err(error.into()),
             events: Vec::new(),
             preferred_gateway: None,
-            credit_count: None,
             write: None,
         }
     }
@@ -310,7 +307,6 @@ impl<C: EncodedCall> Exchange<C> {
                         is_write,
                         needs_token_lease,
                         preferred_gateway,
-                        credit_count: None,
                         retained: retained
                             .map(|request| Box::new(RetainedRequest { request: request.clone(), deadline })),
                         is_repeated: false,
@@ -460,14 +456,14 @@ impl<C: EncodedCall> Exchange<C> {
         if let Err(refusal) =
             task_reservation.add_bytes_within(TASK_OVERHEAD_BYTES - MIN_REPLY_BYTES, priority)
         {
-            return queue.deliver_result(tag, Err(refusal.into()), None, reservation);
+            return queue.deliver_result(tag, Err(refusal.into()), reservation);
         }
         self.tasks.spawn_task(async move {
             let result = service.poll_changes(session, &name, request).await;
             drop(task_reservation);
             match result {
                 Ok(page) => queue.deliver_page(tag, page),
-                Err(error) => queue.deliver_result(tag, Err(error), None, reservation),
+                Err(error) => queue.deliver_result(tag, Err(error), reservation),
             }
         });
     }
@@ -477,7 +473,7 @@ impl<C: EncodedCall> Exchange<C> {
         self.tasks.spawn_task(async move {
             let result = service.resolve_current_database(&session, &name).await;
             let result = result.map(|database| Response::Incarnation(database.get_incarnation().0));
-            queue.deliver_result(tag, result, None, service.create_reservation(&session));
+            queue.deliver_result(tag, result, service.create_reservation(&session));
         });
     }
 
@@ -500,12 +496,12 @@ impl<C: EncodedCall> Exchange<C> {
                 });
             let (database, _charge, operation) = match admission {
                 Ok(admission) => admission,
-                Err(error) => return queue.deliver_result(tag, Err(error), None, reservation),
+                Err(error) => return queue.deliver_result(tag, Err(error), reservation),
             };
             let mut attempts = QueryAttempts::new(database.route, timeout);
             attempts.exceeds_connection_share = session.exceeds_connection_share;
             let result = service.run_query(&mut attempts, operation, &mut reservation).await;
-            queue.deliver_result(tag, result, attempts.credit_count, reservation);
+            queue.deliver_result(tag, result, reservation);
         });
     }
 
@@ -523,7 +519,7 @@ impl<C: EncodedCall> Exchange<C> {
                 let result = service
                     .fetch_large_result(&mut attempts, operation, element_bytes, &mut reservation)
                     .await;
-                queue.deliver_result(tag, result, attempts.credit_count, reservation);
+                queue.deliver_result(tag, result, reservation);
             }),
             RepetitionKind::Write { missing_bytes, charge } => {
                 let session = self.session.clone();
@@ -599,7 +595,6 @@ impl<C: EncodedCall> Exchange<C> {
                 result => result,
             },
             preferred_gateway: request.preferred_gateway,
-            credit_count: request.credit_count,
             write: request.retained,
         });
         (replies.collect(), reservation)

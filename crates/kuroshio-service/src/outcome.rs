@@ -41,9 +41,8 @@ impl Service {
         let deadline = Instant::now() + self.request_timeout;
         let (mut timeout, mut reservation) = (self.request_timeout, None);
         loop {
-            let Delivery { result, credit_count, .. } =
+            let Delivery { result, .. } =
                 self.fetch_delivery(session, route, operation, timeout, |_| ()).await;
-            *session.credit_count.0.lock() = credit_count;
             let (mut size_bytes, is_repeated) = (result.len(), reservation.is_some());
             if self.reserve_outcome(session, &mut reservation, size_bytes) {
                 let (catalog, encode) = (self.catalog.clone(), encode.clone());

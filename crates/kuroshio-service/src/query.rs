@@ -40,14 +40,12 @@ pub struct QueryAttempts {
     pub(crate) exceeds_connection_share: bool,
     /// Whether the result of the next attempt is reserved in advance.
     is_reserved: bool,
-    /// The credits that the latest attempt returned.
-    pub credit_count: Option<u8>,
 }
 
 impl QueryAttempts {
     /// Each attempt goes to `route`, and may take `timeout`.
     pub fn new(route: FencedRoute, timeout: Duration) -> Self {
-        Self { route, timeout, exceeds_connection_share: false, is_reserved: false, credit_count: None }
+        Self { route, timeout, exceeds_connection_share: false, is_reserved: false }
     }
 }
 
@@ -116,7 +114,6 @@ impl Service {
         attempts.exceeds_connection_share = session.exceeds_connection_share;
         let operation = build_read_operation(&self.catalog, database, request)?;
         let result = self.run_query(&mut attempts, operation, reservation).await;
-        *session.credit_count.0.lock() = attempts.credit_count;
         self.verify_session(session)?;
         match result? {
             Response::Read(response) => Ok(response),
@@ -154,9 +151,8 @@ impl Service {
                 attempts.exceeds_connection_share,
             ),
         };
-        let Delivery { result, credit_count, .. } =
+        let Delivery { result, .. } =
             self.cluster.fetch_delivery(attempts.route, operation, attempts.timeout, caller_memory).await;
-        attempts.credit_count = credit_count;
         // A large result may wait for a thread that decodes it.
         if result.len() > SMALL_RESULT_BYTES
             && !attempts.is_reserved

@@ -55,8 +55,6 @@ pub struct PendingRequest {
     pub needs_token_lease: bool,
     /// The hint that its reply carries.
     pub preferred_gateway: Option<NodeId>,
-    /// The credits that its result returns.
-    pub credit_count: Option<u8>,
     /// A routed write until its reply is encoded, or a read with `max_result_bytes` until its result arrives.
     pub retained: Option<Box<RetainedRequest>>,
     /// Whether it is a write that was repeated. `size_bytes` then covers its reply.
@@ -263,43 +261,26 @@ impl ReplyQueue {
     }
 
     /// Delivers the `result` of a task, whose memory `reservation` covers.
-    pub fn deliver_result(
-        &self,
-        tag: u64,
-        result: OperationResult,
-        credit_count: Option<u8>,
-        mut reservation: Reservation,
-    ) {
+    pub fn deliver_result(&self, tag: u64, result: OperationResult, mut reservation: Reservation) {
         if result.is_err() {
             reservation.release_bytes(reservation.get_size_bytes());
         }
-        self.queue_result(tag, QueuedResult::Decoded(Box::new(result)), credit_count, reservation);
+        self.queue_result(tag, QueuedResult::Decoded(Box::new(result)), reservation);
     }
 
     /// Queues a page of the feed as the result of the request `tag`.
     pub fn deliver_page(&self, tag: u64, FeedPage { events, position, reservation }: FeedPage) {
-        self.queue_result(
-            tag,
-            QueuedResult::Page(Box::new(EventPage { events, position })),
-            None,
-            reservation,
-        );
+        self.queue_result(tag, QueuedResult::Page(Box::new(EventPage { events, position })), reservation);
     }
 
-    fn queue_result(
-        &self,
-        tag: u64,
-        result: QueuedResult,
-        credit_count: Option<u8>,
-        mut reservation: Reservation,
-    ) {
+    fn queue_result(&self, tag: u64, result: QueuedResult, mut reservation: Reservation) {
         reservation.force_bytes(MIN_REPLY_BYTES.max(RESULT_OVERHEAD_BYTES + size_of::<OperationResult>()));
         self.update_state(|state| {
             let (request, size_bytes) =
                 (state.pending_requests.remove_value(tag), reservation.get_size_bytes());
             state.reservation.merge_from(reservation);
             state.reservation.release_bytes(request.size_bytes);
-            state.push_result(PendingRequest { credit_count, size_bytes, retained: None, ..request }, result);
+            state.push_result(PendingRequest { size_bytes, retained: None, ..request }, result);
         });
     }
 
@@ -377,7 +358,7 @@ impl ResultSink for ReplyQueue {
         self.update_state(|state| {
             // Small results take over the memory of their requests, with one update of the shared budget.
             let mut released_bytes = 0;
-            for Delivery { tag, mut result, credit_count } in results {
+            for Delivery { tag, mut result } in results {
                 if let Some(element_bytes) = parse_result_too_large(&result)
                     && state.repeat_read(tag, element_bytes)
                 {
@@ -411,10 +392,7 @@ impl ResultSink for ReplyQueue {
                 if result.len() > MAX_SHARED_RESULT_BYTES && !result.is_unique() {
                     result = Bytes::copy_from_slice(&result);
                 }
-                state.push_result(
-                    PendingRequest { credit_count, size_bytes, ..request },
-                    QueuedResult::Encoded(result),
-                );
+                state.push_result(PendingRequest { size_bytes, ..request }, QueuedResult::Encoded(result));
             }
             state.reservation.release_bytes(released_bytes);
         });

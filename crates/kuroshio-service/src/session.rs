@@ -6,7 +6,6 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::{Extensions, HeaderMap};
 use kuroshio_catalog::{Access, Credential, Grant};
 use kuroshio_proto::{Authentication, Unknown, UnknownReason};
-use parking_lot::Mutex;
 
 use super::Service;
 use crate::connection_slots::ConnectionSlot;
@@ -32,18 +31,6 @@ pub struct Session {
     pub can_pause_upload: bool,
     /// `None` with HTTP/1.1.
     pub(crate) window: Option<Arc<SendWindow>>,
-    /// Set by each result.
-    pub credit_count: CreditCount,
-}
-
-/// The [`kuroshio_routing::Delivery::credit_count`] of the latest result of a unary call.
-#[derive(Default)]
-pub struct CreditCount(pub Mutex<Option<u8>>);
-
-impl Clone for CreditCount {
-    fn clone(&self) -> Self {
-        Self(Mutex::new(*self.0.lock()))
-    }
 }
 
 pub(crate) fn parse_bearer_token(headers: &HeaderMap) -> Option<&str> {
@@ -115,7 +102,6 @@ impl Service {
             exceeds_connection_share: false,
             can_pause_upload: false,
             window: None,
-            credit_count: CreditCount::default(),
         })
     }
 }

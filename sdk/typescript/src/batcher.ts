@@ -81,8 +81,8 @@ export class Batcher {
     const callsByPreference = new Map<Gateway | undefined, Call[]>();
     for (const call of calls) {
       if (call.state !== "queued") continue;
-      if (call.creditGateway || call.carriers.length > 0 || call.gatewayFailures) {
-        const gateway = call.creditGateway ?? pool.chooseOtherGateway(call.listTriedGateways());
+      if (call.copyGateway || call.carriers.length > 0 || call.gatewayFailures) {
+        const gateway = call.copyGateway ?? pool.chooseOtherGateway(call.listTriedGateways());
         appendToGroup(assignedCalls, gateway, call);
       } else {
         const database = call.attemptCount === 0 && call.request.database;

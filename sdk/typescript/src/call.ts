@@ -1,10 +1,12 @@
 /**
- * The attempts of one call. Each sends the same body, and so the same request id. An attempt that times out stays
- * open, so a slow reply still completes the call. One whose transfer makes progress is copied only to a gateway that is
- * known to be faster, because the copy may share its link.
+ * The attempts of one call. Each sends the same body, and so the same request id. An attempt times out only if its
+ * response is silent, or its gateway is not ready. It stays open, so a slow reply still completes the call. One whose
+ * transfer makes progress is copied only to a gateway that is known to be faster, because the copy may share its link.
  */
 
 import { addAbortHandler } from "./abort-listeners.js";
+import type { Permit } from "./backlog/backlog.js";
+import type { Flow } from "./backlog/flow.js";
 import type { ResolvedConfig } from "./config.js";
 import { RequestError, type RefusalReason } from "./errors.js";
 import type { Gateway } from "./gateways.js";
@@ -31,8 +33,8 @@ export interface CallRequest extends HttpRequest {
   batchLine?: string;
   /** With `batchLine`, whether the request has no `path`, because URLs drop the segments `.` and `..`. */
   isBatchOnly?: boolean;
-  /** Names the database and the class whose calls share credits. */
-  throttleKey?: string;
+  /** Names the database and the class whose calls share a queue and a window. */
+  flowKey?: string;
   /** Whether the request changes nothing although its method is not GET. */
   isReadOnly?: boolean;
 }
@@ -66,6 +68,8 @@ export interface Carrier {
   chooseFasterGateway(call: Call): Gateway | undefined;
   /** Returns whether it has received nothing, although other requests to its URL have since its start. */
   isOvertaken(): boolean;
+  /** Returns whether its response has heartbeats, and its gateway is not known to be unready. It requests a probe. */
+  confirmGateway(): boolean;
   /** Records that one of its attempts has timed out. */
   suspectGateway(): void;
   /** Records that one of its calls no longer waits for it. */
@@ -76,9 +80,11 @@ export interface Carrier {
 export interface CallContext {
   readonly config: ResolvedConfig;
   readonly retryBudget: RetryBudget;
+  /** The error of a call that was not sent in time. */
+  readonly backlogRefusal: RequestError;
   sendAttempt(call: Call): void;
-  /** Makes `call` wait for a credit, or returns false if this runtime cannot. */
-  throttleCall(call: Call, refusal: RequestError): boolean;
+  /** Records that a node has refused an attempt of `call` with the retryable `error`. */
+  recordRefusal(call: Call, error: RequestError): void;
   /** Records that the database of `call` has answered it. */
   recordAnswer(call: Call): void;
   /** Records that a node has ended `call` with an error that is not retryable. */
@@ -95,8 +101,11 @@ export function excludesEffect(error: unknown): error is RequestError {
 }
 
 export class Call {
-  /** `queued` until a carrier takes the next attempt, and `waiting` between a failure or timeout and the retry. */
-  state: "queued" | "sent" | "waiting" | "throttled" | "finished" = "queued";
+  /**
+   * `backlogged` until it has a permit, `queued` until a carrier takes the next attempt, and `waiting` between a failure
+   * or timeout and the retry.
+   */
+  state: "backlogged" | "queued" | "sent" | "waiting" | "finished" = "queued";
   attemptCount = 0;
   /** The carriers of the unanswered attempts, oldest first. */
   carriers: readonly Carrier[] = [];
@@ -104,16 +113,19 @@ export class Call {
   gatewayFailures: Map<Gateway, RequestError> | undefined;
   readonly startMs = performance.now();
   deadlineMs: number;
-  /** Set by its first wait for a credit. Later attempts use the batch route if they can. */
-  throttleStartMs: number | undefined;
-  /** The gateway that granted the credit or the allowance for the queued attempt. */
-  creditGateway: Gateway | undefined;
+  /** The flow in whose queue or window the call is. The backlog maintains both fields. */
+  flow: Flow | undefined;
+  permit: Permit | undefined;
+  /** If set, its attempts use the batch route if they can, whose heartbeats tell a queue from a lost request. */
+  wasBacklogged = false;
+  /** The gateway whose allowance pays for the queued attempt. */
+  copyGateway: Gateway | undefined;
   /** The links of the `CallList`. */
   previous: Call | undefined;
   next: Call | undefined;
   readonly #context: CallContext;
   readonly #removeAbortHandler: (() => void) | undefined;
-  readonly #timer = new Timer((error) => this.state !== "finished" && this.#failCall(error));
+  readonly #timer = new Timer((error) => this.state !== "finished" && this.failCall(error));
   #failureCount = 0;
   #hasTakenToken = false;
   /** The attempts whose refusal excludes an effect. */
@@ -131,7 +143,7 @@ export class Call {
     this.#context = context;
     this.deadlineMs = (options.startMs ?? this.startMs) + context.config.totalTimeoutMs + (options.waitMs ?? 0);
     const { signal } = options;
-    this.#removeAbortHandler = signal && addAbortHandler(signal, () => this.#failCall(signal.reason));
+    this.#removeAbortHandler = signal && addAbortHandler(signal, () => this.failCall(signal.reason));
   }
 
   isLongPoll(): boolean {
@@ -163,12 +175,7 @@ export class Call {
   }
 
   /** Handles the end of the attempt in `carrier`. The call must not be finished. */
-  handleResult(
-    carrier: Carrier,
-    result: { result: unknown } | RequestError,
-    isFromNode: boolean,
-    creditCount?: number,
-  ): void {
+  handleResult(carrier: Carrier, result: { result: unknown } | RequestError, isFromNode: boolean): void {
     carrier.gateway.setResponsive(isFromNode);
     if (!(result instanceof RequestError)) {
       this.#context.retryBudget.recordAnswer(this.getDatabase(), this.#hasTakenToken);
@@ -182,35 +189,26 @@ export class Call {
     const isLastAttempt = this.options.isSingleAttempt && (isFromNode || this.attemptCount >= gatewayCount);
     const isFinalError = isFromNode && !result.retryable;
     if (isFinalError) this.#context.recordFinalError(this);
-    if (isLastAttempt || isFinalError) return this.#failCall(result);
+    if (isLastAttempt || isFinalError) return this.failCall(result);
     this.carriers = this.carriers.filter((other) => other !== carrier);
     carrier.releaseCall();
     this.#lastError = result;
     this.gatewayFailures = isFromNode ? undefined : new Map(this.gatewayFailures).set(carrier.gateway, result);
     if (!result.retryable) {
       const pageCount = [...this.gatewayFailures!.values()].filter(({ retryable }) => !retryable).length;
-      if (pageCount === gatewayCount && this.carriers.length === 0) return this.#failCall(result);
+      if (pageCount === gatewayCount && this.carriers.length === 0) return this.failCall(result);
       // A node may be reachable without the proxy that answered.
       this.#lastError = new RequestError(result.reason, result.message, { retryable: true });
     }
-    if (this.state === "queued" || this.state === "throttled") return;
+    if (isFromNode) this.#context.recordRefusal(this, result);
+    if (this.state === "queued") return;
     if (!isFromNode && this.listTriedGateways().length < gatewayCount) return this.#retryCall(true);
-    if (this.#context.suspendIfStalled(this)) return;
-    if (creditCount === 0 && this.carriers.length === 0) {
-      if (this.#context.throttleCall(this, result)) return;
-      // Any other failure can come from a stall, which the call must outlast.
-      if (result.reason === "overloaded") {
-        const waitMs = performance.now() - (this.throttleStartMs ??= performance.now());
-        if (waitMs >= this.#context.config.overloadTimeoutMs) return this.#failCall(result);
-      }
-    }
-    this.#startBackoff();
+    if (!this.#context.suspendIfStalled(this)) this.#startBackoff();
   }
 
-  waitForCredit(refusal: RequestError): void {
-    this.state = "throttled";
-    this.#lastError = refusal;
-    this.throttleStartMs ??= performance.now();
+  waitInBacklog(): void {
+    this.state = "backlogged";
+    this.wasBacklogged = true;
     this.#setTimer(Infinity);
   }
 
@@ -222,14 +220,9 @@ export class Call {
     this.#setTimer(Infinity);
   }
 
-  /** Ends a call that waits for a credit. */
-  failWithRefusal(): void {
-    this.#failCall(this.#lastError);
-  }
-
-  queueAttempt(creditGateway?: Gateway): void {
+  queueAttempt(copyGateway?: Gateway): void {
     this.state = "queued";
-    this.creditGateway = creditGateway;
+    this.copyGateway = copyGateway;
     this.#timer.clearTimeout();
     this.#context.sendAttempt(this);
   }
@@ -310,23 +303,30 @@ export class Call {
       const gateway = this.carriers.at(-1)!.chooseFasterGateway(this);
       return gateway ? this.queueAttempt(gateway) : this.#setTimer(delayMs);
     }
-    if (this.state === "sent") this.carriers.at(-1)!.suspectGateway();
-    if (isDeadline) this.failWithTimeout();
-    else if (!this.#context.suspendIfStalled(this)) this.#retryCall(false);
+    // A ready gateway still holds the request, and a copy would only lengthen the queue that delays it.
+    const isInTransfer = performance.now() < progressTimeMs + attemptTimeoutMs;
+    const isHeld = this.state === "sent" && !isInTransfer && this.carriers.at(-1)!.confirmGateway();
+    if (this.state === "sent" && !isHeld) this.carriers.at(-1)!.suspectGateway();
+    if (isDeadline) return this.failWithTimeout();
+    if (this.#context.suspendIfStalled(this)) return;
+    if (isHeld) this.#setTimer(attemptTimeoutMs / 2);
+    else this.#retryCall(false);
   }
 
   /** Ends the call as at its deadline. */
   failWithTimeout(): void {
+    if (this.state === "backlogged" && !this.flow!.isStalled(performance.now()))
+      return this.failCall(this.#context.backlogRefusal);
     if (this.attemptCount === 0 && this.state === "queued") {
       const message = `all of maxConnectionCount ${this.#context.config.maxConnectionCount} were in use until the timeout`;
-      return this.#failCall(new RequestError("overloaded", message, { retryable: true }));
+      return this.failCall(new RequestError("overloaded", message, { retryable: true }));
     }
     const timeoutMs = this.#context.config.totalTimeoutMs + (this.options.waitMs ?? 0);
     const message = `no reply within ${timeoutMs - Math.max(Math.floor(this.deadlineMs - performance.now()), 0)} ms`;
-    this.#failCall(this.#lastError ?? new RequestError("timeout", message, { retryable: true }));
+    this.failCall(this.#lastError ?? new RequestError("timeout", message, { retryable: true }));
   }
 
-  #failCall(error: unknown): void {
+  failCall(error: unknown): void {
     this.#finishCall();
     const canHaveEffect =
       this.request.method !== "GET" && !this.request.isReadOnly && this.#ineffectiveAttemptCount < this.attemptCount;

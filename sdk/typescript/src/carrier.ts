@@ -9,7 +9,6 @@ import type { Exchange, HttpRequest, HttpResponse, StartExchange } from "./http.
 import { parseJson } from "./json.js";
 import { describeBatchFailure, interpretReply, interpretResponse } from "./response.js";
 import { HAS_SHARED_IO } from "./runtime.js";
-import type { ReplyKind } from "./throttle.js";
 import { Timer } from "./timer.js";
 
 /** Silence is counted in ticks of a timer, so that one pause of this process does not look like it. */
@@ -27,8 +26,6 @@ export interface CarrierContext {
   readonly startExchange: StartExchange;
   readonly attemptTimeoutMs: number;
   readonly silenceTimeoutMs: number;
-  /** Handles the credits in the reply of `gateway` to `call`. */
-  recordReply(call: Call, gateway: Gateway, creditCount: number | undefined, kind: ReplyKind): void;
   /** Handles a `gateway` that has sent nothing for `silenceTimeoutMs`, although it got `calls`. */
   handleSilence(gateway: Gateway, calls: Call[]): void;
 }
@@ -37,7 +34,6 @@ interface ReplyLine {
   index: number;
   status_code: number;
   preferred_gateway?: number;
-  credit_count?: number;
   body: unknown;
 }
 
@@ -62,6 +58,7 @@ export class HttpCarrier implements Carrier {
   /** The arrival of the latest part of an incomplete reply. */
   #downloadTimeMs = -Infinity;
   #firstInputMs: number | undefined;
+  #lastInputMs = -Infinity;
   /** Set from the start of a large request until its response begins. */
   #upload: { length: number; endTimeMs: number; probeTimer: Timer } | undefined;
 
@@ -75,9 +72,8 @@ export class HttpCarrier implements Carrier {
     this.#calls = calls;
     this.#unansweredCount = this.#waitingCount = calls.length;
     for (const call of calls) call.startAttempt(this);
-    const { request: firstRequest, throttleStartMs } = calls[0]!;
-    const isThrottled = throttleStartMs !== undefined && firstRequest.batchLine !== undefined;
-    this.#isBatch = calls.length > 1 || isThrottled || !!firstRequest.isBatchOnly;
+    const { request: firstRequest, wasBacklogged } = calls[0]!;
+    this.#isBatch = calls.length > 1 || (wasBacklogged && !!firstRequest.batchLine) || !!firstRequest.isBatchOnly;
     this.#initialReceiptCount = gateway.receiptCount;
     const request = this.#isBatch ? this.#prepareBatch(calls) : firstRequest;
     [this.#initialInputLength, this.#transferLength] = [gateway.inputLength, request.body?.length ?? 0];
@@ -117,6 +113,12 @@ export class HttpCarrier implements Carrier {
 
   isOvertaken(): boolean {
     return this.#firstInputMs === undefined && this.gateway.receiptCount !== this.#initialReceiptCount;
+  }
+
+  confirmGateway(): boolean {
+    if (performance.now() >= this.#lastInputMs + this.#context.attemptTimeoutMs / 2) return false;
+    this.#context.pool.probeGateway(this.gateway);
+    return !this.gateway.isUnready;
   }
 
   suspectGateway(): void {
@@ -161,12 +163,13 @@ export class HttpCarrier implements Carrier {
     gateway.receiptCount++;
     gateway.inputLength += length;
     this.#transferLength += length;
-    this.#firstInputMs ??= performance.now();
+    this.#lastInputMs = performance.now();
+    this.#firstInputMs ??= this.#lastInputMs;
     if (this.#upload)
       gateway.lastUpload = { startMs, lengthPerMs: this.#upload.length / (performance.now() - startMs) };
     this.#finishUpload();
     this.#silenceTimer.clearTimeout();
-    if (isIncompleteReply) this.#downloadTimeMs = performance.now();
+    if (isIncompleteReply) this.#downloadTimeMs = this.#lastInputMs;
   }
 
   /**
@@ -226,11 +229,11 @@ export class HttpCarrier implements Carrier {
     }
   }
 
-  #handleLine({ index, status_code, preferred_gateway, credit_count, body }: ReplyLine): void {
+  #handleLine({ index, status_code, preferred_gateway, body }: ReplyLine): void {
     const call = this.#calls[index];
     const result = call && interpretReply(this.#context.token, status_code, body, call.decodeReply);
     if (!result) throw new TypeError(`the reply with the index ${index} is invalid`);
-    this.#deliverResult(index, result, true, preferred_gateway, credit_count);
+    this.#deliverResult(index, result, true, preferred_gateway);
   }
 
   #handleResponse(response: HttpResponse): void {
@@ -245,8 +248,7 @@ export class HttpCarrier implements Carrier {
       ? describeBatchFailure(gateway.url, token, response)
       : interpretResponse(gateway.url, token, response, this.#calls[0]!.decodeReply);
     const isFromNode = !(result instanceof RequestError) || result.reason !== "unexpected_response";
-    const { preferredGatewayId, creditCount } = response;
-    this.#calls.forEach((_, index) => this.#deliverResult(index, result, isFromNode, preferredGatewayId, creditCount));
+    this.#calls.forEach((_, index) => this.#deliverResult(index, result, isFromNode, response.preferredGatewayId));
   }
 
   #handleNetworkError(error: unknown): void {
@@ -257,13 +259,7 @@ export class HttpCarrier implements Carrier {
     this.#calls.forEach((_, index) => this.#deliverResult(index, failure, false));
   }
 
-  #deliverResult(
-    index: number,
-    result: { result: unknown } | RequestError,
-    isFromNode: boolean,
-    preferredId?: number,
-    creditCount?: number,
-  ) {
+  #deliverResult(index: number, result: { result: unknown } | RequestError, isFromNode: boolean, preferredId?: number) {
     const call = this.#calls[index];
     if (!call) return;
     this.#calls[index] = undefined;
@@ -274,11 +270,6 @@ export class HttpCarrier implements Carrier {
       if (database) this.#context.pool.recordPreference(database, preferredId);
       if (feedDatabase) this.#context.pool.recordFeedGateway(feedDatabase, this.gateway);
     }
-    call.handleResult(this, result, isFromNode, creditCount);
-    let kind: ReplyKind = "answer";
-    if (result instanceof RequestError && result.retryable)
-      kind = result.reason === "overloaded" ? "refusal" : "failure";
-    if (kind === "answer" || creditCount !== undefined)
-      this.#context.recordReply(call, this.gateway, creditCount, kind);
+    call.handleResult(this, result, isFromNode);
   }
 }

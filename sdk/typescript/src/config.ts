@@ -11,7 +11,7 @@ import {
   parseString,
   type Parser,
 } from "./validation.js";
-import { rejectProxiedLoopback } from "./runtime.js";
+import { HAS_SHARED_IO, rejectProxiedLoopback } from "./runtime.js";
 
 export interface ClientConfig {
   /** The `https` or loopback `http` URLs of nodes, normally those of the client's own region. */
@@ -20,18 +20,21 @@ export interface ClientConfig {
   token: string;
   /** Permits `http` URLs of other machines, to which the token and the data go unencrypted. The default is false. */
   allowPlaintext?: boolean;
-  /** The time without a reply after which a request also goes to another gateway. The default is 2,000. */
+  /** The time without a reply or a heartbeat after which a request also goes to another gateway. The default is 2,000. */
   attemptTimeoutMs?: number;
   /** The time after which a call ends with `timeout`, or with its last refusal. The default is 30,000. */
   totalTimeoutMs?: number;
   /**
-   * The excess of a database fails with `overloaded` once its backlog has grown for this time, and needs as long to
-   * drain. The default is 700. A burst, a stall and a fixed concurrency cause no lasting growth.
+   * The longest time for which a call waits in the client while its database answers earlier calls. It then fails with
+   * `overloaded`, or at once if the queue cannot drain in this time. The default is 30,000.
    */
   overloadTimeoutMs?: number;
   /** The retries per second that are permitted while no call succeeds. The default is 100. */
   minRetriesPerS?: number;
-  /** The number of unfinished calls at which a new call fails with `overloaded`. The default is 20,000. */
+  /**
+   * The number of unfinished calls at which a new call, or the newest one of a longer queue, fails with `overloaded`.
+   * The default is 100,000, or 20,000 in an edge runtime.
+   */
   maxPendingCallCount?: number;
   /** The connections that large calls occupy, half of them for one database. Further ones wait. The default is 512. */
   maxConnectionCount?: number;
@@ -116,9 +119,9 @@ export function resolveConfig(config: ClientConfig) {
     token: fields.token,
     attemptTimeoutMs: fields.attemptTimeoutMs ?? 2000,
     totalTimeoutMs: fields.totalTimeoutMs ?? 30_000,
-    overloadTimeoutMs: fields.overloadTimeoutMs ?? 700,
+    overloadTimeoutMs: fields.overloadTimeoutMs ?? 30_000,
     minRetriesPerS: fields.minRetriesPerS ?? 100,
-    maxPendingCallCount: fields.maxPendingCallCount ?? 20_000,
+    maxPendingCallCount: fields.maxPendingCallCount ?? (HAS_SHARED_IO ? 100_000 : 20_000),
     maxConnectionCount: fields.maxConnectionCount ?? 512,
     transactionCacheBytes: fields.transactionCacheBytes ?? 16 << 20,
     maxTransactionRunCount: fields.maxTransactionRunCount ?? 20,

@@ -105,12 +105,6 @@ export class ConnectionLimiter {
     this.#admitWaitingCalls();
   }
 
-  /** Frees the connection of a `call` that waits for a credit. A stalled one stays in its pool, which delays no other. */
-  releaseUnlessStalled(call: Call): void {
-    const share = this.#shares.get(call);
-    if (share && !this.#stalledShares.has(share)) this.removeCall(call);
-  }
-
   /** Handles a failure or a timeout of an attempt of `call`. Returns whether the call now waits for a connection. */
   suspendIfStalled(call: Call): boolean {
     const share = this.#shares.get(call);
@@ -169,7 +163,7 @@ export class ConnectionLimiter {
   #choosePreemptedShare(): Share | undefined {
     let lowestShare: Share | undefined;
     for (const share of this.#stalledConnections) {
-      // In any other state, the batcher or a throttle is about to start an attempt.
+      // In any other state, the batcher is about to start an attempt.
       if (!this.#stalledShares.has(share) || (share.call.state !== "sent" && share.call.state !== "waiting")) continue;
       if (share.usage.stalledConnectionCount > 1) return share;
       if (!lowestShare || getPriority(share) < getPriority(lowestShare)) lowestShare = share;

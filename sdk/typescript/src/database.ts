@@ -62,7 +62,7 @@ const MAX_WAIT_MS = 60_000n;
 /** A poll with a longer path has its filter in the body, because many proxies refuse a URL above 8 KiB. */
 const MAX_POLL_PATH_LENGTH = 7500;
 
-/** The calls of one database and class share credits. */
+/** The calls of one database and class share a queue and a window. */
 type RequestClass = "commit" | "cancel" | Consistency;
 
 type OutcomeOperation = "commit" | "cancel" | "lookup";
@@ -110,7 +110,7 @@ export function requestIncarnation(dispatcher: Dispatcher, name: string, startMs
   const path = `${formatDatabasePath(name)}/incarnation`;
   const batchLine = JSON.stringify({ database: name, get_incarnation: {} });
   const decodeReply = (reply: { incarnation: WireInteger }) => BigInt(reply.incarnation);
-  return dispatcher.sendRequest({ method: "GET", path, batchLine, throttleKey: path }, decodeReply, { startMs });
+  return dispatcher.sendRequest({ method: "GET", path, batchLine, flowKey: path }, decodeReply, { startMs });
 }
 
 function bindRequest(request: CallRequest, incarnation: bigint | undefined): CallRequest {
@@ -254,7 +254,7 @@ export class Database {
   #buildBatchForm(operation: string, requestClass: RequestClass, body: string) {
     return {
       batchLine: `{"database":${this.#nameText},"${operation}":${body}}`,
-      throttleKey: requestClass + this.#path,
+      flowKey: requestClass + this.#path,
     };
   }
 
@@ -265,14 +265,14 @@ export class Database {
     hasSmallReply = true,
   ): CallRequest {
     const isBatchable = hasSmallReply && body.length <= MAX_BATCHED_BODY_LENGTH;
-    const { batchLine, throttleKey } = this.#buildBatchForm(operation, requestClass, body);
+    const { batchLine, flowKey } = this.#buildBatchForm(operation, requestClass, body);
     const [path, isReadOnly] = [`${this.#path}/${operation}`, operation === "read"];
     return {
       method: "POST",
       path,
       body,
       batchLine: isBatchable ? batchLine : undefined,
-      throttleKey,
+      flowKey,
       database: this.name,
       isReadOnly,
     };

@@ -1,6 +1,8 @@
 /** The unfinished calls of a client. Nothing runs while there is none. */
 
 import { AnswerTimes } from "./answer-times.js";
+import { Backlog } from "./backlog/backlog.js";
+import type { Flow } from "./backlog/flow.js";
 import { Batcher } from "./batcher.js";
 import { CallList } from "./call-list.js";
 import { Call, type CallContext, type CallOptions, type CallRequest } from "./call.js";
@@ -13,7 +15,6 @@ import type { DecodeReply } from "./response.js";
 import { RetryBudget } from "./retry.js";
 import { HAS_SHARED_IO } from "./runtime.js";
 import { SequenceTable } from "./sequence-table.js";
-import { Throttle } from "./throttle.js";
 import { Timer } from "./timer.js";
 
 /** A gateway begins its response to a batch within 100 ms. */
@@ -35,25 +36,31 @@ export interface ClientMetrics {
 
 export class Dispatcher implements CallContext {
   readonly retryBudget: RetryBudget;
+  readonly backlogRefusal: RequestError;
   readonly sequences = new SequenceTable();
   readonly #pool: GatewayPool;
   readonly #batcher: Batcher;
   readonly #limiter: ConnectionLimiter;
   readonly #answerTimes: AnswerTimes;
   readonly #calls = new CallList();
-  readonly #throttles = new Map<string | undefined, Throttle>();
+  readonly #backlog: Backlog;
+  readonly #callLimitRefusal: RequestError;
   #callCount = 0;
   #retryCount = 0;
 
   constructor(readonly config: ResolvedConfig) {
     const startExchange = createSender(config);
     this.retryBudget = new RetryBudget(config.minRetriesPerS);
+    this.#backlog = new Backlog(config.overloadTimeoutMs);
+    this.backlogRefusal = this.#backlog.refusal;
+    const message = `the client has reached maxPendingCallCount ${config.maxPendingCallCount}`;
+    this.#callLimitRefusal = new RequestError("overloaded", message, { retryable: true });
     this.#answerTimes = new AnswerTimes(config.totalTimeoutMs);
     const silenceTimeoutMs = Math.max(config.attemptTimeoutMs * SILENCE_TIMEOUT_RATIO, MIN_SILENCE_TIMEOUT_MS);
     this.#pool = new GatewayPool(config.gatewayUrls, startExchange, {
       minSilenceMs: silenceTimeoutMs * LATE_SILENCE_RATIO,
       hedgeCalls: (gateway, minStartMs) => {
-        for (const call of this.#calls) if (!this.#findThrottle(call)) call.hedgeAttempt(gateway, minStartMs);
+        for (const call of this.#calls) if (!call.flow?.waitingCount) call.hedgeAttempt(gateway, minStartMs);
       },
     });
     this.#batcher = new Batcher({
@@ -62,10 +69,6 @@ export class Dispatcher implements CallContext {
       startExchange,
       attemptTimeoutMs: config.attemptTimeoutMs,
       silenceTimeoutMs,
-      recordReply: (call, gateway, creditCount, kind) => {
-        const throttle = creditCount === 0 ? this.#startThrottle(call) : this.#findThrottle(call);
-        throttle?.recordReply(gateway, creditCount, kind);
-      },
       handleSilence: (gateway, calls) => this.#handleSilence(gateway, calls),
     });
     // Without shared I/O, a reply to one incoming request would send the calls of another.
@@ -86,22 +89,29 @@ export class Dispatcher implements CallContext {
     return new Promise<T>((resolve, reject) => {
       options.signal?.throwIfAborted();
       if (!HAS_SHARED_IO) this.#removeAbandonedCalls();
-      const { maxPendingCallCount } = this.config;
-      if (this.#calls.size >= maxPendingCallCount && !this.#evictStalledCall(request)) {
-        const message = `the client has reached maxPendingCallCount ${maxPendingCallCount}`;
-        // Without the timer, a caller that retries at once would keep the pending calls from completing.
-        new Timer(reject).setTimeout(() => reject(new RequestError("overloaded", message, { retryable: true })), 0);
-        return;
-      }
+      // Without shared I/O, a reply to one incoming request would send the calls of another.
+      const flow = HAS_SHARED_IO && request.flowKey ? this.#backlog.openFlow(request.flowKey) : undefined;
+      const refusal = this.#findRefusal(request, flow, options);
+      // Without the timer, a caller that retries at once would keep the pending calls from completing.
+      if (refusal) return new Timer(reject).setTimeout(() => reject(refusal), 0);
       const call = new Call(this, request, decodeReply, options, resolve, reject);
       this.#callCount++;
       this.#calls.addCall(call);
       if (!call.hasExtendedTimeout()) this.#answerTimes.recordCall(call.getDatabase(), call.startMs);
       if (request.batchLine) this.#batcher.pendingCount++;
-      const throttle = this.#findThrottle(call);
-      if (throttle) throttle.addCall(call);
-      else this.sendAttempt(call);
+      if (!flow || this.#backlog.addCall(call, flow)) this.sendAttempt(call);
     });
+  }
+
+  /** Returns the error of a new call that cannot be sent in time, or for which no other call can be evicted. */
+  #findRefusal(request: CallRequest, flow: Flow | undefined, { startMs }: CallOptions): RequestError | undefined {
+    const { maxPendingCallCount, totalTimeoutMs } = this.config;
+    if (flow?.waitingCount && this.#backlog.exceedsWait(flow, (startMs ?? performance.now()) + totalTimeoutMs))
+      return this.backlogRefusal;
+    if (this.#calls.size < maxPendingCallCount) return undefined;
+    if ((flow && this.#backlog.evictCall(flow, this.#callLimitRefusal)) || this.#evictStalledCall(request))
+      return undefined;
+    return this.#callLimitRefusal;
   }
 
   sendAttempt(call: Call): void {
@@ -109,6 +119,7 @@ export class Dispatcher implements CallContext {
   }
 
   recordAnswer(call: Call): void {
+    this.#backlog.recordAnswer(call);
     this.#answerTimes.recordAnswer(call.getDatabase());
     this.#limiter.resumeDatabase(call.getDatabase());
   }
@@ -121,25 +132,10 @@ export class Dispatcher implements CallContext {
     return this.#limiter.suspendIfStalled(call);
   }
 
-  throttleCall(call: Call, refusal: RequestError): boolean {
-    const throttle = this.#startThrottle(call);
-    throttle?.addCall(call, refusal);
-    this.#limiter.releaseUnlessStalled(call);
-    return throttle !== undefined;
-  }
-
-  #startThrottle(call: Call): Throttle | undefined {
-    // Without shared I/O, a reply to one incoming request would send the calls of another.
-    if (!HAS_SHARED_IO || this.#calls.size === 0) return undefined;
-    const key = call.request.throttleKey;
-    const throttle =
-      this.#throttles.get(key) ?? new Throttle(this.config.overloadTimeoutMs, () => this.#throttles.delete(key));
-    this.#throttles.set(key, throttle);
-    return throttle;
-  }
-
-  #findThrottle(call: Call): Throttle | undefined {
-    return this.#throttles.size > 0 ? this.#throttles.get(call.request.throttleKey) : undefined;
+  recordRefusal(call: Call, { reason }: RequestError): void {
+    // Any other cause, such as a quota, may concern only this call, which must not block its flow.
+    if (reason === "overloaded") this.#backlog.recordOverload(call);
+    else this.#backlog.removeCall(call);
   }
 
   removeCall(call: Call): void {
@@ -147,9 +143,8 @@ export class Dispatcher implements CallContext {
       if (call.request.batchLine) this.#batcher.pendingCount--;
       if (!call.hasExtendedTimeout()) this.#answerTimes.recordCallEnd(call.getDatabase());
       this.#limiter.removeCall(call);
+      this.#backlog.removeCall(call);
     }
-    // Their timers would keep the process alive.
-    if (this.#calls.size === 0) for (const throttle of this.#throttles.values()) throttle.releaseCalls();
   }
 
   /**

@@ -33,6 +33,8 @@ export class Gateway {
   isUnresponsive = false;
   /** Whether it is unresponsive because of silence. */
   isSilent = false;
+  /** Whether the latest response to a readiness probe was an error. */
+  isUnready = false;
   /** Set once a new request has found it suspected. */
   nextTrial: { timeMs: number; intervalMs: number } | undefined;
   probeTimeMs = -Infinity;
@@ -166,7 +168,8 @@ export class GatewayPool {
     const timer = setTimeout(abort, PROBE_INTERVAL_MS);
     void response
       .then(({ statusCode }) => {
-        if (statusCode !== 200) return;
+        gateway.isUnready = statusCode !== 200;
+        if (gateway.isUnready) return;
         gateway.setResponsive(true);
         gateway.readyTimeMs = performance.now();
       })

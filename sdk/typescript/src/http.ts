@@ -24,7 +24,6 @@ export interface HttpResponse {
   text: string;
   gatewayId: number | undefined;
   preferredGatewayId: number | undefined;
-  creditCount: number | undefined;
   /** The time that the node asks its clients to add to the latency of a probe. */
   penaltyMs: number | undefined;
   /** Whether a proxy may have sent the request more than once: the node has not seen it come from this client's socket. */
@@ -118,7 +117,6 @@ function parseHead(
     text: "",
     gatewayId: getNumber("kuroshio-gateway"),
     preferredGatewayId: getNumber("kuroshio-preferred-gateway"),
-    creditCount: getNumber("kuroshio-credit-count"),
     penaltyMs: getNumber("kuroshio-penalty-ms"),
     mayHaveCopies: !!clientAddress && clientAddress !== formatLocalAddress(socket),
   };

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleepFor } from "node:timers/promises";
 
-import { BundleBuilder, Client, type ClientConfig } from "@kuroshio/client";
+import { BundleBuilder, Client } from "@kuroshio/client";
 
 import { WAIT_TIMEOUT_MS } from "./dev-cluster.js";
 import { createRange, useCluster } from "./harness.js";
@@ -14,9 +14,9 @@ const cluster = await useCluster(["--regions=2", "--rtt-ms=100", "--fsync-delay-
 const listNodes = (regionIndex: number) =>
   cluster.nodes.filter(({ region }) => region === cluster.regions[regionIndex]);
 
-function connectClient(regionIndex: number, config?: Partial<ClientConfig>) {
+function connectClient(regionIndex: number) {
   const gatewayUrls = listNodes(regionIndex).map(({ url }) => url);
-  return new Client({ gatewayUrls, token: cluster.admin_token, totalTimeoutMs: WAIT_TIMEOUT_MS, ...config });
+  return new Client({ gatewayUrls, token: cluster.admin_token, totalTimeoutMs: WAIT_TIMEOUT_MS });
 }
 
 async function commitIncrement(client: Client, name: string): Promise<string> {
@@ -36,12 +36,12 @@ async function sendAdminRequest(url: string, method: string, body?: unknown): Pr
   return response.json();
 }
 
-for (const [regionIndex, commitCount, config] of [
-  [1, 20_000, {}],
-  [0, 100_000, { maxPendingCallCount: 100_000 }],
+for (const [regionIndex, commitCount] of [
+  [1, 20_000],
+  [0, 100_000],
 ] as const) {
   test(`a burst of ${commitCount} commits completes whole`, async () => {
-    const [client, { name }] = [connectClient(regionIndex, config), (await cluster.createDatabase()).database];
+    const [client, { name }] = [connectClient(regionIndex), (await cluster.createDatabase()).database];
     const statuses = createRange(commitCount).map(() => commitIncrement(client, name));
     await expectCommits(name, statuses);
   });

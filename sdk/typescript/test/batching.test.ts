@@ -45,18 +45,6 @@ function answerRequest({ gatewayIndex, path, lines, response }: ReceivedRequest,
   }
 }
 
-/** Commits only the calls of the database `other`, which can share a batch with refused ones. */
-function refuseBatch({ lines, response }: ReceivedRequest): void {
-  const [refusal, fields] = [
-    { ...REFUSAL, reason: "overloaded" },
-    { status_code: 429, credit_count: 0 },
-  ];
-  const replies = lines.map((line, index) =>
-    line.includes('"other"') ? formatReply(index, buildOutcome(line)) : formatReply(index, refusal, fields),
-  );
-  response.writeHead(200, LINES_HEADERS).end(replies.join(""));
-}
-
 for (const [senderName, sender] of [
   ["node:http", undefined],
   ["fetch", fetch],
@@ -178,99 +166,26 @@ for (const [senderName, sender] of [
     await waitUntil("the abandoned batch is closed", () => requests[0]!.response.destroyed);
   });
 
-  test(`${senderName}: the excess of an overloaded database waits in the client, and then fails`, async (context) => {
-    const { requests, client, startCommits } = await startGateways(context, 1, (request) =>
-      request.path.includes("other") ? answerRequest(request) : refuseBatch(request),
-    );
-    const outcomes = Promise.all(startCommits(200));
-    await waitUntil("the batch is refused", () => requests.length > 0);
-    requireCommitted(await client.getDatabase("other").bindIncarnation(0).commit(new BundleBuilder(), "1"));
-    for (const outcome of await outcomes) assert.equal(outcome.status === "unknown" && outcome.reason, "overloaded");
-    // One probe per 10 ms of the overload timeout, and some while the timers expire.
-    assert.ok(client.getMetrics().retryCount < 100, `retryCount is ${client.getMetrics().retryCount}`);
-  });
-
-  test(`${senderName}: without credits, a burst completes and a lasting excess fails`, async (context) => {
-    const handleRequest = (request: ReceivedRequest) => {
-      if (request.lines.length > 1) return refuseBatch(request);
-      const reply = formatReply(0, buildOutcome(request.lines[0]!), { credit_count: 0 });
-      request.response.writeHead(200, LINES_HEADERS).end(reply);
-    };
-    const { startCommits, expectCommits } = await startGateways(context, 1, handleRequest, { totalTimeoutMs: 600_000 });
-    // The probes need more than twice the overload timeout.
-    await expectCommits(150);
-    const outcomes: Promise<unknown>[] = [];
-    const statuses = new Set<string>();
-    await waitUntil("a call has failed", () => {
-      for (const outcome of startCommits(20)) {
-        outcomes.push(
-          outcome.then((result) => statuses.add(result.status === "unknown" ? result.reason : result.status)),
-        );
-      }
-      return statuses.has("overloaded");
-    });
-    await Promise.all(outcomes);
-    assert.deepEqual(statuses, new Set(["committed", "overloaded"]));
-  });
-
-  test(`${senderName}: the timeouts of a stall end no call`, async (context) => {
-    // This many probes take more than twice the overload timeout.
-    const TIMEOUT_COUNT = 150;
-    const handleRequest = (request: ReceivedRequest, requestIndex: number) => {
-      if (requestIndex >= TIMEOUT_COUNT) return answerRequest(request);
-      const replies = request.lines.map((_, index) =>
-        formatReply(index, { ...REFUSAL, reason: "timeout" }, { status_code: 504, credit_count: 0 }),
-      );
-      request.response.writeHead(200, LINES_HEADERS).end(replies.join(""));
-    };
-    const { requests, expectCommits } = await startGateways(context, 1, handleRequest, { totalTimeoutMs: 600_000 });
-    await expectCommits(200);
-    const retryCount = requests.slice(1, TIMEOUT_COUNT).flatMap(({ lines }) => lines).length;
-    assert.ok(retryCount < 200, `retryCount is ${retryCount}, expected only probes`);
-  });
-
   test(`${senderName}: callers that retry at once do not block the event loop`, async (context) => {
     const CALLER_COUNT = 20;
-    for (const config of [{}, { maxPendingCallCount: 3 }]) {
-      const handleRequest = (request: ReceivedRequest, index: number) => index > 0 && refuseBatch(request);
-      const { requests, client, database } = await startGateways(context, 1, handleRequest, {
-        overloadTimeoutMs: 100,
-        ...config,
-      });
-      // The throttle of a client without pending calls would end.
-      const otherCommit = client.getDatabase("other").bindIncarnation(0).commit(new BundleBuilder(), "1");
-      await waitUntil("the other commit has arrived", () => requests.length > 0);
-      let [totalCount, turnCount, maxTurnCount] = [0, 0, 0];
-      const runCaller = async () => {
-        while (totalCount < 4 * CALLER_COUNT) {
-          await database.commit(new BundleBuilder());
-          totalCount++;
-          maxTurnCount = Math.max(maxTurnCount, ++turnCount);
-          // It runs once the microtask queue is empty.
-          process.nextTick(() => (turnCount = 0));
-          // One pass over the callers exceeds the longest wait for a credit.
-          Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 5);
-        }
-      };
-      await Promise.all(createRange(CALLER_COUNT).map(runCaller));
-      answerRequest(requests[0]!);
-      requireCommitted(await otherCommit);
-      assert.ok(maxTurnCount <= 2 * CALLER_COUNT, `maxTurnCount is ${maxTurnCount} with ${JSON.stringify(config)}`);
-    }
-  });
-
-  test(`${senderName}: credits release waiting calls to the gateway that granted them`, async (context) => {
-    const handleRequest = (request: ReceivedRequest, index: number) => {
-      if (index === 0) return refuseBatch(request);
-      const reply = formatReply(0, buildOutcome(request.lines[0]!), { credit_count: 100 });
-      if (index === 1) request.response.writeHead(200, LINES_HEADERS).end(reply);
-      else answerRequest(request);
+    const handleRequest = (request: ReceivedRequest, index: number) => index > 0 && answerRequest(request);
+    const { requests, client, database } = await startGateways(context, 1, handleRequest, { maxPendingCallCount: 1 });
+    const otherCommit = client.getDatabase("other").bindIncarnation(0).commit(new BundleBuilder(), "1");
+    await waitUntil("the other commit has arrived", () => requests.length > 0);
+    let [totalCount, turnCount, maxTurnCount] = [0, 0, 0];
+    const runCaller = async () => {
+      while (totalCount < 4 * CALLER_COUNT) {
+        await database.commit(new BundleBuilder());
+        totalCount++;
+        maxTurnCount = Math.max(maxTurnCount, ++turnCount);
+        // It runs once the microtask queue is empty.
+        process.nextTick(() => (turnCount = 0));
+      }
     };
-    const { requests, expectCommits } = await startGateways(context, 5, handleRequest, { overloadTimeoutMs: 30_000 });
-    await expectCommits(250);
-    assert.equal(requests[1]!.lines.length, 1);
-    const creditedRequest = requests.slice(2).find(({ lines }) => lines.length >= 100);
-    assert.equal(creditedRequest?.gatewayIndex, requests[1]!.gatewayIndex);
+    await Promise.all(createRange(CALLER_COUNT).map(runCaller));
+    answerRequest(requests[0]!);
+    requireCommitted(await otherCommit);
+    assert.ok(maxTurnCount <= 2 * CALLER_COUNT, `maxTurnCount is ${maxTurnCount}`);
   });
 
   test(`${senderName}: calls follow a hint within the gateway's share, until a reply has none`, async (context) => {

@@ -1,36 +1,15 @@
 /** One failing database, one failing gateway or a slow link does not stall a client. A `fetch` plays the gateways. */
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
-import { setImmediate } from "node:timers/promises";
 
 import { BundleBuilder, Client, type ClientConfig } from "@kuroshio/client";
+
+import { sleepFor, testInVirtualTime, TICK_MS } from "./virtual-time.js";
 
 const STAMP = { sequence: 1, versionstamp: "0".repeat(20), time_ms: 0 };
 const COMMIT = JSON.stringify({ status: "committed", ...STAMP, results: [] });
 const PAGE = JSON.stringify({ events: [{ ...STAMP, changes: [] }], next_after: 1, position: "1-0-0000" });
 const REFUSAL = { status: "unknown", retryable: true, reason: "unavailable", message: "" };
-
-const TICK_MS = 10;
-
-const sleepFor = (delayMs: number) => new Promise((resolve) => setTimeout(resolve, delayMs));
-
-/** Defines a test whose timers and clock advance by `TICK_MS` in each turn of the event loop. */
-function testInVirtualTime(name: string, runTest: () => Promise<void>): void {
-  test(name, async (context) => {
-    let [nowMs, isFinished] = [0, false];
-    context.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
-    performance.now = () => nowMs;
-    context.after(() => Reflect.deleteProperty(performance, "now"));
-    const advanceTime = async () => {
-      for (; !isFinished; await setImmediate()) {
-        assert.ok((nowMs += TICK_MS) < 300_000, "the test has not finished in 300 s of virtual time");
-        context.mock.timers.tick(TICK_MS);
-      }
-    };
-    await Promise.all([runTest().finally(() => (isFinished = true)), advanceTime()]);
-  });
-}
 
 /** The gateway at `index` has the port `index + 1`. All answer readiness probes. */
 function createClient(
@@ -314,7 +293,7 @@ testInVirtualTime("a cold database still waits behind 200 later stalls", () =>
 for (const ending of ["a final error", "an overload", "a final error beside a pending call"]) {
   testInVirtualTime(`${ending} does not mark a database as stalled at maxPendingCallCount`, async () => {
     const reason = ending === "an overload" ? "overloaded" : "database_not_found";
-    const refusalInit = { status: 429, headers: { "kuroshio-credit-count": "0" } };
+    const refusalInit = { status: 429 };
     const client = createClient(
       (_, path, body) => {
         if (path.endsWith("local/commit")) return new Response(COMMIT);
@@ -337,39 +316,6 @@ for (const ending of ["a final error", "an overload", "a final error beside a pe
     assert.equal((await database.commit(new BundleBuilder())).status, "committed");
   });
 }
-
-testInVirtualTime("the lasting excess of calls that cannot be batched ends after the overload timeout", async () => {
-  const init = { status: 429, headers: { "kuroshio-credit-count": "0" } };
-  const client = createClient(() => Response.json({ ...REFUSAL, reason: "overloaded" }, init));
-  await Promise.all(
-    Array.from({ length: 200 }, () => assert.rejects(listItems(client, "game"), { reason: "overloaded" })),
-  );
-  assert.ok(performance.now() < 1500 && client.getMetrics().retryCount < 100);
-});
-
-testInVirtualTime("the calls that wait for a connection do not hide an overload", async () => {
-  let [freeTimeMs, maxLatencyMs] = [0, 0];
-  const client = createClient(
-    async () => {
-      // The database answers 50 calls/s, and queues them for at most 200 ms.
-      const delayMs = Math.max(freeTimeMs - performance.now(), 0);
-      const headers = { "kuroshio-credit-count": delayMs > 100 ? "0" : "1" };
-      if (delayMs > 200) return Response.json({ ...REFUSAL, reason: "overloaded" }, { status: 429, headers });
-      freeTimeMs = performance.now() + delayMs + 20;
-      await sleepFor(delayMs);
-      return new Response(READ_RESULT, { headers });
-    },
-    { maxConnectionCount: 32 },
-  );
-  const calls = [];
-  for (; calls.length < 3000; await sleepFor(TICK_MS)) {
-    const startMs = performance.now();
-    const recordLatency = () => (maxLatencyMs = Math.max(maxLatencyMs, performance.now() - startMs));
-    for (let index = 0; index < 5; index++) calls.push(listItems(client, "game").then(recordLatency, recordLatency));
-  }
-  await Promise.all(calls);
-  assert.ok(maxLatencyMs < 3000, `maxLatencyMs is ${maxLatencyMs}`);
-});
 
 testInVirtualTime("a lone call leaves a silent gateway, but not a slow database or a slow link", async () => {
   for (const fault of ["gateway", "database", "link"]) {

@@ -1,4 +1,4 @@
-/** The calls that a gateway refuses for lack of memory outlast the overload timeout. */
+/** The calls that a gateway refuses for lack of memory are repeated until they complete. */
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -19,12 +19,18 @@ async function stallDisks(durationMs: number): Promise<void> {
 }
 
 test("a burst of batches beyond the memory of a gateway, during a pause, completes whole", async () => {
-  const client = cluster.connectClient({ gatewayUrls: [cluster.nodes[0]!.url] });
-  const database = client.getDatabase((await cluster.createDatabase()).database.name);
+  // One client would keep the burst behind its window.
+  const clients = createRange(20).map(() => cluster.connectClient({ gatewayUrls: [cluster.nodes[0]!.url] }));
+  const { name } = (await cluster.createDatabase()).database;
   await stallDisks(STALL_DURATION_MS);
-  const outcomes = createRange(20_000).map(() => database.commit(new BundleBuilder().setValue(["a"], "x".repeat(800))));
+  const outcomes = createRange(20_000).map((index) =>
+    clients[index % clients.length]!.getDatabase(name).commit(new BundleBuilder().setValue(["a"], "x".repeat(800))),
+  );
   await sleepFor(STALL_DURATION_MS);
   await stallDisks(0);
   assert.deepEqual(new Set((await Promise.all(outcomes)).map(({ status }) => status)), new Set(["committed"]));
-  assert.ok(client.getMetrics().retryCount > 0, "the gateway refused no attempt");
+  assert.ok(
+    clients.some((client) => client.getMetrics().retryCount > 0),
+    "the gateway refused no attempt",
+  );
 });

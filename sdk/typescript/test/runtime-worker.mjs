@@ -47,7 +47,7 @@ const SCENARIOS = {
     const endMs = Date.now() + 3000;
     const failure = { status: "unknown", retryable: true, reason: "unavailable", message: "" };
     const sendRequest = async (url, init) =>
-      Date.now() < endMs ? Response.json(failure, { status: 503, headers: { "kuroshio-credit-count": "0" } }) : await fetch(url, init);
+      Date.now() < endMs ? Response.json(failure, { status: 503 }) : await fetch(url, init);
     await Promise.all(startCommits(new Client({ ...config, fetch: sendRequest }), "game", 1));
   },
   async watchOtherDatabase(client) {

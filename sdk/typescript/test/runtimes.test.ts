@@ -158,5 +158,5 @@ test("on an earlier Deno, a loopback URL uses fetch, and is refused if that woul
 test("on workerd, calls return to a failed gateway although no probe ends", (context) =>
   runScenario(context, "workerd", "returnToGateway", {}));
 
-test("on workerd, a failure without credits is no overload", (context) =>
-  runScenario(context, "workerd", "outlastStall", { totalTimeoutMs: WAIT_TIMEOUT_MS }));
+test("on workerd, a lasting failure is retried beyond overloadTimeoutMs", (context) =>
+  runScenario(context, "workerd", "outlastStall", { overloadTimeoutMs: 700, totalTimeoutMs: WAIT_TIMEOUT_MS }));

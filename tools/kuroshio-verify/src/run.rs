@@ -150,10 +150,14 @@ impl Run {
         ensure!(!file.regions.is_empty(), "the cluster file has 0 regions, expected at least 1");
         let connect_clients = |attempt_timeout_ms, total_timeout_ms| {
             try_join_all(file.regions.iter().map(move |region| {
+                let (defaults, attempt_timeout) =
+                    (file.build_client_config(region), Duration::from_millis(attempt_timeout_ms));
                 Client::connect(ClientConfig {
-                    attempt_timeout: Duration::from_millis(attempt_timeout_ms),
+                    attempt_timeout,
+                    // Below the interval of the heartbeats, it makes the client send copies to other gateways.
+                    silence_timeout: defaults.silence_timeout.min(attempt_timeout),
                     total_timeout: Duration::from_millis(total_timeout_ms),
-                    ..file.build_client_config(region)
+                    ..defaults
                 })
             }))
         };

@@ -34,9 +34,7 @@ impl Dispatcher {
         first_index: usize,
         predicate: impl Fn(usize) -> bool,
     ) -> Option<usize> {
-        self.find_responsive_gateway(first_index, |index| {
-            !self.gateways[index].is_suspected && predicate(index)
-        })
+        self.rotate_indexes(first_index).find(|&index| self.gateways[index].is_ready() && predicate(index))
     }
 
     /// Returns the first responsive gateway from `first_index` on, or else the first connected one.

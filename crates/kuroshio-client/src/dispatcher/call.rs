@@ -11,13 +11,18 @@ use kuroshio_proto::{DELETION_MARGIN, RequestError, RequestId, Unknown, UnknownR
 use prost::Message;
 
 use super::{CallSender, convert_to_ms};
+use crate::backlog::{FlowKey, Permit};
 use crate::database::read_unix_time_ms;
 use crate::feed_affinity::PollGuard;
 use crate::retry::{UNSETTLED_ATTEMPT_CAUSE, draw_backoff};
-use crate::throttle::ThrottleKey;
+
+/// A call that is sent with less time left would probably expire in flight, and waste the capacity that it uses.
+const MIN_REMAINING_MS: u64 = 1000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum CallState {
+    /// The tag is in the backlog's queue of the flow with this index.
+    Waiting(usize),
     /// No gateway is connected.
     Unassigned,
     /// The tag is in the queue of this gateway.
@@ -26,12 +31,10 @@ pub(super) enum CallState {
     Sent(usize),
     /// This gateway refused the latest attempt.
     Refused(usize),
-    /// The tag is in the throttle of its database. Without a credit, the next attempt prefers this gateway.
-    Throttled(usize),
 }
 
 pub(super) struct Call {
-    pub throttle_key: ThrottleKey,
+    pub flow_key: FlowKey,
     pub request: Bytes,
     pub sender: CallSender,
     pub state: CallState,
@@ -39,7 +42,9 @@ pub(super) struct Call {
     pub attempt_timeout_ms: u64,
     pub start_ms: u64,
     pub deadline_ms: u64,
-    /// The bucket of the call's one valid timer. It is at most `deadline_ms`.
+    /// The end of the current backoff or attempt timeout.
+    pub timeout_ms: u64,
+    /// The bucket of the call's one valid timer: the earliest of `timeout_ms`, `deadline_ms` and the expiry of `permit`.
     pub timer_ms: u64,
     pub attempt_count: u32,
     /// The attempts whose refusal excludes an effect.
@@ -49,6 +54,8 @@ pub(super) struct Call {
     pub has_taken_token: bool,
     pub last_refusal: Option<Box<Unknown>>,
     pub bulk_state: Option<Box<BulkState>>,
+    /// `None` for a waiting call, for a poll, and after an error other than `Overloaded`.
+    pub permit: Option<Permit>,
     pub _poll_guard: Option<PollGuard>,
 }
 
@@ -64,6 +71,11 @@ pub(super) struct BulkState {
 }
 
 impl Call {
+    /// Returns the time after which a waiting call is not sent any more.
+    pub fn get_send_deadline_ms(&self) -> u64 {
+        self.deadline_ms - MIN_REMAINING_MS.min((self.deadline_ms - self.start_ms) / 2)
+    }
+
     pub fn has_open_bulk_attempt(&self, index: usize) -> bool {
         self.bulk_state
             .as_ref()
@@ -98,7 +110,7 @@ impl Call {
     /// gateway of a later version, which accepts more than the one that has replied.
     pub fn convert_invalid_retry(&self, mut reply: StreamReply) -> StreamReply {
         if let Some(stream_reply::Result::Error(error)) = &mut reply.result
-            && self.throttle_key.class.can_have_effect()
+            && self.flow_key.class.can_have_effect()
             && self.ineffective_attempt_count + 1 < self.attempt_count
         {
             *error = RequestError::from(RequestError::from(error.clone()).into_unknown()).into();
@@ -108,7 +120,7 @@ impl Call {
 
     /// Ends the call with `cause`, which excludes an effect only if the refusals of all attempts did.
     pub fn send_failure(self, mut cause: Unknown) {
-        if self.throttle_key.class.can_have_effect() && self.ineffective_attempt_count < self.attempt_count {
+        if self.flow_key.class.can_have_effect() && self.ineffective_attempt_count < self.attempt_count {
             cause = cause.mark_possible_effect(UNSETTLED_ATTEMPT_CAUSE);
         }
         let _ = self.sender.send(Err(cause));
@@ -116,20 +128,10 @@ impl Call {
 }
 
 pub(super) fn set_timer(timers: &mut BTreeMap<u64, Vec<u64>>, tag: u64, call: &mut Call, time_ms: u64) {
-    call.timer_ms = time_ms.min(call.deadline_ms);
+    call.timeout_ms = time_ms;
+    call.timer_ms =
+        time_ms.min(call.deadline_ms).min(call.permit.as_ref().map_or(u64::MAX, Permit::get_expiry_ms));
     timers.entry(call.timer_ms).or_default().push(tag);
-}
-
-/// Makes `call` wait for a credit. Its timer then only tests its deadline and whether the caller still waits.
-pub(super) fn throttle_call(
-    timers: &mut BTreeMap<u64, Vec<u64>>,
-    now_ms: u64,
-    tag: u64,
-    call: &mut Call,
-    first_index: usize,
-) {
-    call.state = CallState::Throttled(first_index);
-    set_timer(timers, tag, call, now_ms + call.attempt_timeout_ms);
 }
 
 pub(super) fn start_backoff(timers: &mut BTreeMap<u64, Vec<u64>>, now_ms: u64, tag: u64, call: &mut Call) {

@@ -9,6 +9,7 @@ use tokio::sync::Notify;
 
 use super::call::CallState;
 use super::{Dispatcher, convert_to_ms};
+use crate::backlog::Backlog;
 use crate::copy_allowance::CopyAllowance;
 
 /// A large message arrives in full TCP segments, which have at least this payload. A shorter read is the end of a message,
@@ -54,6 +55,10 @@ pub(super) struct Gateway {
 impl Gateway {
     pub fn is_responsive(&self) -> bool {
         self.is_connected && !self.is_silent
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.is_responsive() && !self.is_suspected
     }
 
     /// Returns whether it owes replies, and has sent nothing for `silence_limit_ms` since `start_ms`.
@@ -135,7 +140,7 @@ impl Dispatcher {
             ..Gateway::default()
         };
         if !failure.reason.is_retryable() && self.get_total_failure().is_some() {
-            self.throttles.clear();
+            self.backlog = Backlog::new();
             for (_, call) in self.calls.drain() {
                 let _ = call.sender.send(Err(failure.clone()));
             }

@@ -1,24 +1,23 @@
 //! The state machine of a client's unfinished calls. It performs no I/O and takes the time as a parameter.
 //!
-//! A call keeps one tag and one encoded request for all its attempts, so a reply to any attempt, through any
-//! gateway, completes it. It is sent again:
+//! A call first waits in the [`Backlog`] for a permit. It keeps one tag and one encoded request for all its attempts, so a reply
+//! to any attempt, through any gateway, completes it. A gateway answers every attempt, so a call is sent again only:
 //! - at once, if its gateway disconnects or falls silent;
-//! - if its gateway is late, after `attempt_timeout`, or after a backoff that follows a retryable refusal, if the retry budget permits;
-//! - after a refusal that names credits, when the [`Throttle`] of its database releases it.
+//! - if its gateway is late, or is not ready after `attempt_timeout`, or after a backoff that follows a retryable refusal. These
+//!   need a token of the retry budget.
 //!
-//! A copy of a bulk call would share the link with the transfer that delays it. Its attempt timeout therefore restarts
-//! while its stream is busy with transfers, unless another gateway has a [`CopyAllowance`]. No gateway has two unanswered
-//! attempts of it.
+//! A copy of a bulk call would share the link with the transfer that delays it. It is therefore copied only to a gateway that has
+//! a [`CopyAllowance`], or after two thirds of its time. No gateway has two unanswered attempts of it.
 //!
 //! Every call ends by its deadline.
 
+mod admission;
 mod assignment;
 mod call;
 mod gateways;
 mod hedging;
 mod replies;
 mod stalls;
-mod throttling;
 mod timers;
 
 use std::collections::BTreeMap;
@@ -28,20 +27,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashMap;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
-use indexmap::IndexMap;
 use kuroshio_grpc::v1::StreamReply;
 use kuroshio_proto::{RequestClass, Unknown, UnknownReason};
 use tokio::sync::{Notify, oneshot};
 
-use self::call::{Call, CallState, throttle_call};
+use self::call::{Call, CallState};
 use self::gateways::Gateway;
 use self::stalls::StalledDatabases;
 use crate::ClientConfig;
 use crate::affinity::Affinity;
+use crate::backlog::{Backlog, FlowKey};
 use crate::feed_affinity::FeedAffinity;
 use crate::ranking::Ranking;
 use crate::retry::RetryBudget;
-use crate::throttle::{Throttle, ThrottleKey};
 
 /// The time from which `total_timeout` counts.
 #[derive(Clone, Copy, Default)]
@@ -96,7 +94,7 @@ pub(crate) struct Dispatcher {
     timers: BTreeMap<u64, Vec<u64>>,
     retry_budget: RetryBudget,
     stalled_databases: StalledDatabases,
-    throttles: IndexMap<ThrottleKey, Throttle, foldhash::fast::RandomState>,
+    backlog: Backlog,
     metrics: ClientMetrics,
 }
 
@@ -120,7 +118,7 @@ impl Dispatcher {
             timers: BTreeMap::new(),
             retry_budget: RetryBudget::new(config.min_retries_per_s),
             stalled_databases: StalledDatabases::default(),
-            throttles: IndexMap::default(),
+            backlog: Backlog::new(),
             metrics: ClientMetrics::default(),
             config,
         }
@@ -144,20 +142,23 @@ impl Dispatcher {
         &mut self,
         now_ms: u64,
         tag: u64,
-        throttle_key: ThrottleKey,
+        flow_key: FlowKey,
         request: Bytes,
         CallOptions { wait_ms, is_bulk, deadline }: CallOptions,
         sender: CallSender,
     ) -> Result<bool, Unknown> {
         let max_count = self.config.max_pending_call_count;
-        if self.calls.len() >= max_count {
+        // A poll waits at its gateway by design, so its latency says nothing about a queue.
+        let flow_index =
+            (flow_key.class != RequestClass::Feed).then(|| self.backlog.open_flow(now_ms, &flow_key));
+        if self.calls.len() >= max_count && !flow_index.is_some_and(|index| self.evict_call(now_ms, index)) {
             let message = format!("the client has reached its max_pending_call_count of {max_count}");
             return Err(Unknown::new(UnknownReason::Overloaded, message));
         }
-        self.stalled_databases.admit_call(&throttle_key.database, &self.calls, max_count)?;
+        self.stalled_databases.admit_call(&flow_key.database, &self.calls, max_count)?;
         let was_idle = self.timers.is_empty();
-        let (feed_index, poll_guard) = (throttle_key.class == RequestClass::Feed)
-            .then(|| self.feed_affinity.start_poll(now_ms, &throttle_key.database))
+        let (feed_index, poll_guard) = (flow_key.class == RequestClass::Feed)
+            .then(|| self.feed_affinity.start_poll(now_ms, &flow_key.database))
             .unzip();
         let deadline_ms = match deadline {
             Deadline::FromNow => now_ms + convert_to_ms(self.config.total_timeout),
@@ -165,13 +166,14 @@ impl Dispatcher {
             Deadline::Never => now_ms + convert_to_ms(Duration::MAX),
         };
         let call = Call {
-            throttle_key,
+            flow_key,
             request,
             sender,
             state: CallState::Unassigned,
             attempt_timeout_ms: convert_to_ms(self.config.attempt_timeout).max(1) + u64::from(wait_ms),
             start_ms: now_ms,
             deadline_ms: deadline_ms + u64::from(wait_ms),
+            timeout_ms: 0,
             timer_ms: 0,
             attempt_count: 0,
             ineffective_attempt_count: 0,
@@ -179,25 +181,24 @@ impl Dispatcher {
             has_taken_token: false,
             last_refusal: None,
             bulk_state: is_bulk.then(Box::default),
+            permit: None,
             _poll_guard: poll_guard,
         };
         self.metrics.call_count += 1;
-        let preferred_index =
-            feed_index.or_else(|| self.affinity.choose_gateway(now_ms, &call.throttle_key.database));
-        if let Some((throttle_index, _, throttle)) = self.throttles.get_full_mut(&call.throttle_key) {
-            throttle.add_new_call(now_ms, tag);
-            let call = self.calls.entry(tag).insert_entry(call).into_mut();
-            throttle_call(&mut self.timers, now_ms, tag, call, preferred_index.unwrap_or(self.next_gateway));
-            self.serve_throttle(now_ms, throttle_index);
-            return Ok(was_idle);
+        match flow_index {
+            Some(flow_index) => self.admit_call(now_ms, tag, flow_index, call)?,
+            None => {
+                self.calls.insert(tag, call);
+                // A poll on another gateway would make that one fetch the feed too.
+                self.assign_new_call(now_ms, tag, feed_index);
+            }
         }
-        self.calls.insert(tag, call);
-        // A poll on another gateway would make that one fetch the feed too.
-        let preferred_index = feed_index.or(preferred_index.filter(|&index| !self.ranking.is_avoided(index)));
-        self.assign_new_call(now_ms, tag, preferred_index);
         Ok(was_idle)
     }
 }
+
+#[cfg(test)]
+mod backlog_tests;
 
 #[cfg(test)]
 mod transfer_tests;

@@ -3,7 +3,7 @@
 use kuroshio_grpc::v1::{ReplyBatch, StreamReply, stream_reply};
 use kuroshio_proto::{RequestClass, RequestError, Unknown, UnknownReason};
 
-use super::call::{Call, CallState, start_backoff, throttle_call};
+use super::call::{Call, CallState, start_backoff};
 use super::{CallSender, Dispatcher, convert_to_ms};
 
 impl Dispatcher {
@@ -32,27 +32,27 @@ impl Dispatcher {
             let refusal =
                 get_refusal(&reply).or_else(|| self.calls.get_mut(&reply.tag)?.adopt_incarnation(&reply));
             if let Some(refusal) = refusal {
-                self.handle_refusal(now_ms, index, &reply, refusal);
-            } else if let Some(call) = self.calls.remove(&reply.tag) {
+                self.handle_refusal(now_ms, index, reply.tag, refusal);
+            } else if let Some(mut call) = self.calls.remove(&reply.tag) {
+                if let Some(permit) = call.permit.take() {
+                    // A gateway returns a final error without asking the database.
+                    if !matches!(reply.result, Some(stream_reply::Result::Error(_))) {
+                        self.backlog.record_answer(now_ms, &permit);
+                    }
+                    self.backlog.return_permit(now_ms, permit);
+                }
                 let reply = call.convert_invalid_retry(reply);
                 self.record_bulk_answer(now_ms, index, &call, batch_bytes);
-                self.affinity.record_reply(&call.throttle_key.database, &reply);
-                self.stalled_databases.record_answer(&call.throttle_key.database);
-                self.retry_budget.record_answer(&call.throttle_key.database, call.has_taken_token);
-                if call.throttle_key.class == RequestClass::Feed {
-                    self.feed_affinity.record_answer(&call.throttle_key.database, index);
-                }
-                if let Some(throttle_index) =
-                    self.find_throttle(now_ms, call.throttle_key, reply.credit_count)
-                {
-                    let throttle = &mut self.throttles[throttle_index];
-                    throttle.remove_call(reply.tag);
-                    throttle.record_reply(now_ms, index, reply.credit_count, true);
-                    self.serve_throttle(now_ms, throttle_index);
+                self.affinity.record_reply(&call.flow_key.database, &reply);
+                self.stalled_databases.record_answer(&call.flow_key.database);
+                self.retry_budget.record_answer(&call.flow_key.database, call.has_taken_token);
+                if call.flow_key.class == RequestClass::Feed {
+                    self.feed_affinity.record_answer(&call.flow_key.database, index);
                 }
                 completions.push((call.sender, reply));
             }
         }
+        self.serve_backlog(now_ms);
         completions
     }
 
@@ -71,41 +71,26 @@ impl Dispatcher {
         }
     }
 
-    fn handle_refusal(&mut self, now_ms: u64, index: usize, reply: &StreamReply, refusal: Unknown) {
-        let StreamReply { tag, credit_count, .. } = *reply;
+    fn handle_refusal(&mut self, now_ms: u64, index: usize, tag: u64, refusal: Unknown) {
         self.request_check_after(index, &refusal);
         let Some(call) = self.calls.get_mut(&tag) else { return };
         self.metrics.refusal_count += 1;
         call.close_attempt(index);
-        if call.throttle_key.class == RequestClass::Feed {
-            self.feed_affinity.record_failure(now_ms, &call.throttle_key.database, index);
+        if call.flow_key.class == RequestClass::Feed {
+            self.feed_affinity.record_failure(now_ms, &call.flow_key.database, index);
         }
-        // In any other state, a later attempt is already under way.
-        let is_latest_attempt = call.state == CallState::Sent(index);
         call.ineffective_attempt_count += u32::from(refusal.reason.excludes_effect());
-        let is_overloaded = refusal.reason == UnknownReason::Overloaded;
+        // Any other cause, such as a quota, may concern only this call, which must not block its flow.
+        if let Some(permit) = call.permit.take_if(|_| refusal.reason != UnknownReason::Overloaded) {
+            self.backlog.return_permit(now_ms, permit);
+        } else if let Some(permit) = &mut call.permit {
+            self.backlog.record_overload(now_ms, permit);
+        }
         call.last_refusal = Some(Box::new(refusal));
-        let must_wait = is_latest_attempt && credit_count == Some(0);
-        if must_wait {
-            throttle_call(&mut self.timers, now_ms, tag, call, index);
-        } else if is_latest_attempt {
+        // In any other state, a later attempt is already under way.
+        if call.state == CallState::Sent(index) {
             call.state = CallState::Refused(index);
             start_backoff(&mut self.timers, now_ms, tag, call);
-        }
-        let (key, start_ms) = (call.throttle_key.clone(), call.start_ms);
-        if credit_count.is_some()
-            && let Some(throttle_index) = self.find_throttle(now_ms, key, credit_count)
-        {
-            let throttle = &mut self.throttles[throttle_index];
-            if must_wait {
-                throttle.add_refused_call(tag, start_ms);
-            }
-            if is_overloaded {
-                throttle.record_reply(now_ms, index, credit_count, false);
-            } else {
-                throttle.record_failure(now_ms, index, credit_count);
-            }
-            self.serve_throttle(now_ms, throttle_index);
         }
     }
 }

@@ -1,54 +1,31 @@
-//! Throttles, hedges, the retry budget and the content of batches.
+//! Hedges, the retry budget and the content of batches.
 
 use std::task::{Poll, Waker};
 
 use kuroshio_grpc::v1::ReplyBatch;
 
-use super::throttling::MAX_RESUMED_THROTTLE_COUNT;
 use super::*;
 use crate::ranking::HedgeScope;
 
-/// Returns a dispatcher with one waiting call in each of `database_count` throttles. Their tags count from 0.
-fn build_throttled_dispatcher(database_count: u64) -> Dispatcher {
-    let config = ClientConfig { min_retries_per_s: 0, ..ClientConfig::new(["http://127.0.0.1:1"], "token") };
-    let mut dispatcher = Dispatcher::new(config);
-    dispatcher.handle_connected(0, 0, 0);
-    for tag in 0..database_count {
-        let key = ThrottleKey { database: tag.to_string().into(), class: RequestClass::Commit };
-        dispatcher.throttles.insert(key.clone(), Throttle::new(0, 700));
-        dispatcher
-            .start_call(0, tag, key, Bytes::new(), CallOptions::default(), oneshot::channel().0)
-            .unwrap();
-    }
-    dispatcher
-}
-
-#[test]
-fn each_run_of_the_timers_resumes_a_bounded_sample_of_the_throttles() {
-    let mut dispatcher = build_throttled_dispatcher(5000);
-    dispatcher.handle_timers(10);
-    assert_eq!(dispatcher.gateways[0].queue.len(), MAX_RESUMED_THROTTLE_COUNT);
-    (0..2000).for_each(|_| dispatcher.resume_throttles(10));
-    assert_eq!(dispatcher.gateways[0].queue.len(), 5000);
-}
-
 #[test]
 fn only_a_call_that_took_a_token_returns_one() {
-    for (needs_token, expected_count) in [(true, 110), (false, 10)] {
-        let mut dispatcher = build_throttled_dispatcher(100);
-        if needs_token {
-            dispatcher.resume_throttles(10);
+    for (is_retried, expected_count) in [(true, 110), (false, 10)] {
+        let config =
+            ClientConfig { min_retries_per_s: 0, ..ClientConfig::new(["http://127.0.0.1:1"], "token") };
+        let mut dispatcher = Dispatcher::new(config);
+        dispatcher.handle_connected(0, 0, 0);
+        let _receivers = Vec::from_iter((0..100).map(|tag| start_commit(&mut dispatcher, 0, tag)));
+        for tag in take_sent_tags(&mut dispatcher, 0).into_iter().filter(|_| is_retried) {
+            send_reply(&mut dispatcher, 0, build_refusal(tag, UnknownReason::Unavailable));
         }
-        for throttle_index in 0..dispatcher.throttles.len() {
-            dispatcher.release_call(10, throttle_index);
-        }
+        dispatcher.handle_timers(20);
         // A database without a debt can take the last token.
         let take_token = |dispatcher: &mut Dispatcher| {
-            dispatcher.retry_budget.take_token(1, &rand::random::<u64>().to_string().into())
+            dispatcher.retry_budget.take_token(20, &rand::random::<u64>().to_string().into())
         };
         while take_token(&mut dispatcher) {}
-        let replies = (0..100).map(|tag| StreamReply { tag, ..StreamReply::default() }).collect();
-        dispatcher.handle_replies(1, 0, ReplyBatch { replies, ..ReplyBatch::default() });
+        (0..100)
+            .for_each(|tag| send_reply(&mut dispatcher, 20, StreamReply { tag, ..StreamReply::default() }));
         let token_count = (0..200).filter(|_| take_token(&mut dispatcher)).count();
         assert!(token_count.abs_diff(expected_count) <= 1, "token_count is {token_count}");
     }
@@ -59,7 +36,7 @@ fn consecutive_polls_of_a_feed_use_one_gateway() {
     let mut dispatcher = Dispatcher::new(ClientConfig::new(["http://127.0.0.1:1"; 3], "token"));
     (0..3).for_each(|index| dispatcher.handle_connected(0, index, 0));
     let indexes = [0, 1, 2, 3].map(|tag| {
-        let key = ThrottleKey { database: "game".into(), class: RequestClass::Feed };
+        let key = FlowKey { database: "game".into(), class: RequestClass::Feed };
         dispatcher
             .start_call(0, tag, key, Bytes::new(), CallOptions::default(), oneshot::channel().0)
             .unwrap();
@@ -80,7 +57,7 @@ fn stalled_databases_leave_a_part_of_the_pending_calls_to_others() {
     let mut receivers = Vec::new();
     let mut start_call = |dispatcher: &mut Dispatcher, tag: u64, database: String| {
         let (key, (sender, receiver)) =
-            (ThrottleKey { database: database.into(), class: RequestClass::Commit }, oneshot::channel());
+            (FlowKey { database: database.into(), class: RequestClass::Commit }, oneshot::channel());
         receivers.push(receiver);
         dispatcher.start_call(100 * tag, tag, key, Bytes::new(), CallOptions::default(), sender).is_ok()
     };
@@ -102,7 +79,7 @@ fn dropped_call_does_not_keep_its_database_stalled() {
         let mut dispatcher = Dispatcher::new(config);
         dispatcher.handle_connected(0, 0, 0);
         let mut start_call = |tag: u64, database: &str| {
-            let key = ThrottleKey { database: database.into(), class: RequestClass::Commit };
+            let key = FlowKey { database: database.into(), class: RequestClass::Commit };
             let (sender, receiver) = oneshot::channel();
             dispatcher.start_call(0, tag, key, Bytes::new(), CallOptions::default(), sender).unwrap();
             receiver
@@ -120,7 +97,7 @@ type CallReceiver = oneshot::Receiver<Result<StreamReply, Unknown>>;
 
 fn start_commit(dispatcher: &mut Dispatcher, now_ms: u64, tag: u64) -> CallReceiver {
     let (sender, receiver) = oneshot::channel();
-    let key = ThrottleKey { database: "game".into(), class: RequestClass::Commit };
+    let key = FlowKey { database: "game".into(), class: RequestClass::Commit };
     dispatcher.start_call(now_ms, tag, key, tag.to_string().into(), CallOptions::default(), sender).unwrap();
     receiver
 }
@@ -132,21 +109,12 @@ fn take_sent_tags(dispatcher: &mut Dispatcher, now_ms: u64) -> Vec<u64> {
     batch.requests.iter().map(|request| str::from_utf8(request).unwrap().parse().unwrap()).collect()
 }
 
-fn send_reply(dispatcher: &mut Dispatcher, now_ms: u64, reply: StreamReply, credit_count: Option<u32>) {
-    let replies = vec![StreamReply { credit_count, ..reply }];
-    dispatcher.handle_replies(now_ms, 0, ReplyBatch { replies, ..ReplyBatch::default() });
+fn send_reply(dispatcher: &mut Dispatcher, now_ms: u64, reply: StreamReply) {
+    dispatcher.handle_replies(now_ms, 0, ReplyBatch { replies: vec![reply], ..ReplyBatch::default() });
 }
 
-/// Returns a dispatcher whose call 0 is in flight, and whose call 1 was refused with `credit_count` before 2 and 3 started.
-fn build_refused_dispatcher(credit_count: Option<u32>) -> (Dispatcher, Vec<CallReceiver>) {
-    let mut dispatcher = Dispatcher::new(ClientConfig::new(["http://127.0.0.1:1"], "token"));
-    dispatcher.handle_connected(0, 0, 0);
-    let mut receivers: Vec<_> = (0..2).map(|tag| start_commit(&mut dispatcher, 0, tag)).collect();
-    assert_eq!(take_sent_tags(&mut dispatcher, 0), [0, 1]);
-    let refusal = StreamReply::new(1, Err(Unknown::new(UnknownReason::Overloaded, "refused").into()));
-    send_reply(&mut dispatcher, 0, refusal, credit_count);
-    receivers.extend((2..4).map(|tag| start_commit(&mut dispatcher, 0, tag)));
-    (dispatcher, receivers)
+fn build_refusal(tag: u64, reason: UnknownReason) -> StreamReply {
+    StreamReply::new(tag, Err(Unknown::new(reason, "refused").into()))
 }
 
 #[test]
@@ -159,55 +127,10 @@ fn call_whose_future_was_dropped_is_not_sent() {
 }
 
 #[test]
-fn credits_release_the_newest_calls_of_a_growing_backlog() {
-    for (credit_count, expected_tags) in
-        [(Some(0), vec![]), (Some(1), vec![3]), (Some(2), vec![3, 2]), (None, vec![3, 2, 1])]
-    {
-        let (mut dispatcher, _receivers) = build_refused_dispatcher(Some(0));
-        send_reply(&mut dispatcher, 5, StreamReply::default(), credit_count);
-        assert_eq!(take_sent_tags(&mut dispatcher, 5), expected_tags);
-    }
-}
-
-#[test]
-fn answer_without_a_credit_starts_a_throttle_that_keeps_unspent_credits() {
-    let (mut dispatcher, mut receivers) = build_refused_dispatcher(None);
-    assert_eq!(take_sent_tags(&mut dispatcher, 0), [2, 3]);
-    send_reply(&mut dispatcher, 1, StreamReply::default(), Some(0));
-    send_reply(&mut dispatcher, 1, StreamReply { tag: 2, ..StreamReply::default() }, Some(2));
-    receivers.extend((4..8).map(|tag| start_commit(&mut dispatcher, 2, tag)));
-    assert_eq!(take_sent_tags(&mut dispatcher, 2), [4, 5]);
-}
-
-#[test]
-fn throttle_ends_after_a_second_without_a_reply_that_names_credits() {
-    let (mut dispatcher, _receivers) = build_refused_dispatcher(Some(0));
-    dispatcher.handle_timers(1000);
-    assert_eq!(take_sent_tags(&mut dispatcher, 1000), [3, 2, 1]);
-    assert!(dispatcher.throttles.is_empty());
-}
-
-#[test]
-fn errors_of_a_stall_end_no_call() {
-    for (reason, has_new_calls) in [(UnknownReason::Timeout, false), (UnknownReason::Unavailable, true)] {
-        let (mut dispatcher, mut receivers) = build_refused_dispatcher(Some(0));
-        for now_ms in (10..3000).step_by(10) {
-            receivers.extend(has_new_calls.then(|| start_commit(&mut dispatcher, now_ms, now_ms)));
-            dispatcher.handle_timers(now_ms);
-            for tag in take_sent_tags(&mut dispatcher, now_ms) {
-                let reply = StreamReply::new(tag, Err(Unknown::new(reason, "no reply").into()));
-                send_reply(&mut dispatcher, now_ms, reply, Some(0));
-            }
-        }
-        assert_eq!(dispatcher.calls.len(), receivers.len(), "reason is {reason:?}");
-        assert_eq!(dispatcher.metrics.refusal_count, 301, "expected probes and one retry");
-    }
-}
-
-#[test]
 fn batch_names_the_longest_remaining_time_of_its_calls() {
-    let (mut dispatcher, _receivers) = build_refused_dispatcher(None);
-    let _receiver = start_commit(&mut dispatcher, 100, 4);
+    let mut dispatcher = Dispatcher::new(ClientConfig::new(["http://127.0.0.1:1"], "token"));
+    dispatcher.handle_connected(0, 0, 0);
+    let _receivers = [0, 1].map(|tag| start_commit(&mut dispatcher, 100 * tag, tag));
     let batch = dispatcher.poll_batch(150, 0, 0, Waker::noop());
     assert_eq!(batch.map(|batch| batch.unwrap().timeout_ms), Poll::Ready(Some(29_950)));
 }
@@ -239,11 +162,11 @@ fn late_probe_hedges_the_calls_of_a_silent_stream() {
 }
 
 #[test]
-fn hedge_needs_a_token_enough_gateways_and_a_database_without_overload() {
+fn hedge_needs_a_token_enough_gateways_and_a_flow_without_a_backlog() {
     let preparations: [fn(&mut Dispatcher); 3] = [
         |dispatcher| while dispatcher.retry_budget.take_token(100, &"game".into()) {},
         |dispatcher| dispatcher.handle_disconnected(100, 2, Unknown::new(UnknownReason::Unavailable, "lost")),
-        |dispatcher| _ = dispatcher.find_throttle(100, dispatcher.calls[&0].throttle_key.clone(), Some(0)),
+        |dispatcher| (2..2000).for_each(|tag| _ = dispatcher.backlog.add_call(100, 0, tag)),
     ];
     for prepare_dispatcher in preparations {
         assert_eq!(list_hedged_tags(220, HedgeScope::AllCalls, prepare_dispatcher), [0; 0]);

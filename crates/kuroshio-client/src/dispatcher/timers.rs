@@ -6,7 +6,6 @@ use kuroshio_proto::{RequestClass, Unknown, UnknownReason};
 
 use super::call::{Call, CallState, set_timer, start_backoff};
 use super::gateways::Gateway;
-use super::throttling::describe_overload;
 use super::{Dispatcher, convert_to_ms};
 use crate::copy_allowance::CopyAllowance;
 
@@ -26,10 +25,9 @@ impl Dispatcher {
                 self.handle_call_timer(now_ms, tag, timer_ms);
             }
         }
-        self.resume_throttles(now_ms);
+        self.serve_backlog(now_ms);
         if self.calls.is_empty() {
             self.timers.clear();
-            self.throttles.clear();
         }
         let next_timer_ms = *self.timers.first_key_value()?.0;
         let max_delay_ms = convert_to_ms(self.config.attempt_timeout).clamp(1, MAX_TIMER_DELAY_MS);
@@ -39,20 +37,17 @@ impl Dispatcher {
     fn handle_call_timer(&mut self, now_ms: u64, tag: u64, timer_ms: u64) {
         let Some(call) = self.calls.get_mut(&tag).filter(|call| call.timer_ms == timer_ms) else { return };
         if now_ms >= call.deadline_ms || call.sender.is_closed() {
-            let mut call = self.calls.remove(&tag).expect("found above");
-            if let Some(throttle) = self.throttles.get_mut(&call.throttle_key) {
-                throttle.remove_call(tag);
-            }
-            let cause = match (call.last_refusal.take(), call.state) {
-                (Some(refusal), _) => *refusal,
-                (None, CallState::Throttled(_)) => describe_overload(),
-                (None, _) => self.describe_timeout(call.attempt_count),
-            };
-            return call.send_failure(cause);
+            return self.fail_call(now_ms, tag);
         }
-        if now_ms >= call.start_ms + call.attempt_timeout_ms && call.throttle_key.class != RequestClass::Feed
-        {
-            self.stalled_databases.record_overdue_call(&call.throttle_key.database, tag);
+        if let Some(permit) = &mut call.permit {
+            self.backlog.expire_permit(now_ms, permit);
+        }
+        if now_ms < call.timeout_ms {
+            let timeout_ms = call.timeout_ms;
+            return set_timer(&mut self.timers, tag, call, timeout_ms);
+        }
+        if now_ms >= call.start_ms + call.attempt_timeout_ms && call.flow_key.class != RequestClass::Feed {
+            self.stalled_databases.record_overdue_call(&call.flow_key.database, tag);
         }
         let next_timer_ms = now_ms + call.attempt_timeout_ms;
         let (CallState::Queued(index) | CallState::Sent(index) | CallState::Refused(index)) = call.state
@@ -60,6 +55,7 @@ impl Dispatcher {
             return set_timer(&mut self.timers, tag, call, next_timer_ms);
         };
         if call.state == CallState::Sent(index) {
+            let mut is_transfer_overdue = false;
             if let Some(bulk) = &mut call.bulk_state {
                 let Gateway { transfer_ms, total_input_bytes, .. } = self.gateways[index];
                 let input_bytes =
@@ -70,16 +66,22 @@ impl Dispatcher {
                 // Only this gateway may be slow, although no call has shown that.
                 let max_timer_ms = bulk.attempt_start_ms + (call.deadline_ms - call.start_ms) / 3 * 2;
                 let extended_timer_ms = max_timer_ms.min(now_ms + timeout_ms);
-                if recent_transfer_ms > timeout_ms / BUSY_LINK_DIVISOR && extended_timer_ms > now_ms {
+                is_transfer_overdue = recent_transfer_ms > timeout_ms / BUSY_LINK_DIVISOR;
+                if is_transfer_overdue && extended_timer_ms > now_ms {
                     set_timer(&mut self.timers, tag, call, extended_timer_ms);
                     self.gateways[index].copy_allowance = CopyAllowance::default();
                     return self.copy_to_faster_gateway(now_ms, tag, input_bytes);
                 }
             }
-            if call.throttle_key.class == RequestClass::Feed {
-                self.feed_affinity.record_failure(now_ms, &call.throttle_key.database, index);
+            self.check_signals[index].notify_one();
+            // A ready gateway still holds the request, and a copy would only lengthen the queue that delays it.
+            let gateway = &self.gateways[index];
+            if !is_transfer_overdue && gateway.is_ready() && !gateway.is_unready {
+                return set_timer(&mut self.timers, tag, call, next_timer_ms);
             }
-            self.request_check(index);
+            if call.flow_key.class == RequestClass::Feed {
+                self.feed_affinity.record_failure(now_ms, &call.flow_key.database, index);
+            }
         }
         let is_retry_useful = self.is_retry_useful(&self.calls[&tag]);
         let call = self.calls.get_mut(&tag).expect("found above");
@@ -87,7 +89,7 @@ impl Dispatcher {
             return set_timer(&mut self.timers, tag, call, next_timer_ms);
         }
         if call.state != CallState::Queued(index) {
-            if !self.retry_budget.take_token(now_ms, &call.throttle_key.database) {
+            if !self.retry_budget.take_token(now_ms, &call.flow_key.database) {
                 return start_backoff(&mut self.timers, now_ms, tag, call);
             }
             call.has_taken_token = true;
@@ -115,12 +117,12 @@ impl Dispatcher {
         match call.state {
             CallState::Queued(index) => find_next_gateway(index)
                 .is_some_and(|other| self.gateways[other].queue.len() < self.gateways[index].queue.len()),
-            CallState::Sent(index) => call.bulk_state.is_none() || find_next_gateway(index).is_some(),
+            CallState::Sent(index) => find_next_gateway(index).is_some_and(|other| other != index),
             _ => true,
         }
     }
 
-    fn describe_timeout(&self, attempt_count: u32) -> Unknown {
+    pub(super) fn describe_timeout(&self, attempt_count: u32) -> Unknown {
         let total_timeout = self.config.total_timeout;
         let mut message =
             format!("no reply to {attempt_count} attempts within the total_timeout of {total_timeout:?}");

@@ -26,7 +26,7 @@ impl Fixture {
 
     fn start_call(&mut self, now_ms: u64, class: RequestClass, options: CallOptions) {
         let ((sender, receiver), tag) = (oneshot::channel(), self.receivers.len() as u64);
-        let key = ThrottleKey { database: "game".into(), class };
+        let key = FlowKey { database: "game".into(), class };
         self.dispatcher.start_call(now_ms, tag, key, Bytes::new(), options, sender).unwrap();
         self.receivers.push(receiver);
     }
@@ -56,6 +56,23 @@ fn receive_heartbeat(dispatcher: &mut Dispatcher, now_ms: u64, index: usize) {
     dispatcher.handle_replies(now_ms, index, ReplyBatch::default());
 }
 
+fn receive_unready_heartbeat(dispatcher: &mut Dispatcher, now_ms: u64, index: usize) {
+    dispatcher.handle_replies(now_ms, index, ReplyBatch { is_unready: true, ..ReplyBatch::default() });
+}
+
+#[test]
+fn attempt_timeout_copies_a_call_only_from_a_gateway_that_is_not_ready() {
+    for options in [CallOptions::default(), BULK_OPTIONS] {
+        let mut fixture = Fixture::new();
+        fixture.start_call(0, RequestClass::Commit, options);
+        fixture.advance_time(0..9000, receive_heartbeat);
+        assert_eq!(fixture.attempt_indexes.len(), 1);
+        fixture.dispatcher.record_check(fixture.attempt_indexes[0], true);
+        fixture.advance_time(9000..20_000, receive_heartbeat);
+        assert_eq!(fixture.attempt_indexes.len(), 2);
+    }
+}
+
 #[test]
 fn transfer_is_copied_only_after_two_thirds_of_the_total_timeout() {
     for receive_input in [receive_reply_part, receive_upload_report] {
@@ -82,22 +99,22 @@ fn page_of_a_stream_may_take_any_time_until_its_transfer_stops() {
 fn gateway_has_at_most_one_attempt_of_a_bulk_call() {
     let mut fixture = Fixture::new();
     fixture.start_call(0, RequestClass::Commit, BULK_OPTIONS);
-    fixture.advance_time(0..10_000, receive_heartbeat);
+    fixture.advance_time(0..10_000, receive_unready_heartbeat);
     let refusal = StreamReply::new(0, Err(Unknown::new(UnknownReason::Timeout, "no reply").into()));
     fixture.dispatcher.handle_replies(
         10_000,
         1,
         ReplyBatch { replies: vec![refusal], ..ReplyBatch::default() },
     );
-    fixture.advance_time(10_000..20_000, receive_heartbeat);
+    fixture.advance_time(10_000..20_000, receive_unready_heartbeat);
     assert_eq!(fixture.attempt_indexes[3..], [1]);
 }
 
 #[test]
-fn polls_avoid_a_gateway_that_sent_only_heartbeats() {
+fn polls_avoid_a_gateway_that_is_not_ready() {
     let mut fixture = Fixture::new();
     fixture.start_call(0, RequestClass::Feed, BULK_OPTIONS);
-    fixture.advance_time(0..2100, receive_heartbeat);
+    fixture.advance_time(0..2100, receive_unready_heartbeat);
     let answer = ReplyBatch { replies: vec![StreamReply::default()], ..ReplyBatch::default() };
     fixture.dispatcher.handle_replies(2100, fixture.attempt_indexes[1], answer);
     fixture.start_call(2100, RequestClass::Feed, BULK_OPTIONS);

@@ -55,6 +55,7 @@ async fn late_reply_to_the_first_attempt_completes_the_call() {
     let client = cluster.connect_client(|config| config.attempt_timeout = Duration::from_millis(20)).await;
     let call = spawn_commit(&client);
     let first = cluster.receive_attempt().await;
+    first.send_unready_heartbeat();
     loop {
         let retry = cluster.receive_attempt().await;
         assert_eq!(retry.operation, first.operation);
@@ -299,92 +300,51 @@ async fn retry_budget_bounds_the_attempts_under_overload() {
 }
 
 #[tokio::test]
-async fn overloaded_database_refuses_its_calls_before_their_deadline_and_delays_no_other() {
-    const CALL_COUNT: u64 = 10_000;
+async fn backlog_of_a_database_waits_in_the_client_and_delays_no_other() {
+    const CALL_COUNT: u64 = 5000;
     let mut cluster = MockCluster::start(1, None);
     let client = cluster.connect_client(|config| config.total_timeout = NEVER).await;
-    let first_call = spawn_commit(&client);
-    let first_attempt = cluster.receive_attempt().await;
-    let Operation::Commit { bundle: refused_bundle, .. } = first_attempt.operation.clone() else {
-        panic!("expected a commit")
-    };
-    first_attempt.send_credit_refusal();
-    cluster.answer_attempts(move |attempt| match &attempt.operation {
-        Operation::Commit { bundle, .. } if *bundle == refused_bundle => attempt.send_credit_refusal(),
-        Operation::Commit { .. } => attempt.send_commit(1),
-        _ => attempt.send_unknown(UnknownReason::DatabaseNotFound),
-    });
-    wait_until("the call is refused", async || client.get_metrics().refusal_count > 0).await;
     let calls: Vec<_> = (0..CALL_COUNT).map(|_| spawn_commit(&client)).collect();
-    wait_until("the calls have started", async || client.get_metrics().call_count == CALL_COUNT + 1).await;
-
-    let outcome = client.get_database("other").commit(BundleBuilder::new()).await;
-    assert_eq!(outcome, CommitOutcome::Committed(build_commit(1)));
-    // The reads of the same database do not wait for the commits either.
-    for consistency in [Consistency::Eventual, Consistency::Strong] {
-        let request = ReadRequest { keys: vec![key!["gold"]], consistency, ..ReadRequest::default() };
-        let result = client.get_database("game").read(request).await;
-        assert_eq!(result, Err(Unknown::new(UnknownReason::DatabaseNotFound, "from the mock").into()));
-    }
-    let outcomes = join_all(calls.into_iter().chain([first_call]));
-    for outcome in tokio::time::timeout(WAIT_TIMEOUT, outcomes).await.unwrap() {
-        assert_eq!(get_unknown_reason(outcome.unwrap()), UnknownReason::Overloaded);
-    }
-    let attempt_count = client.get_metrics().attempt_count;
-    assert!(attempt_count < CALL_COUNT / 10, "attempt_count is {attempt_count}, expected only probes");
-}
-
-#[tokio::test]
-async fn calls_that_wait_for_credits_delay_no_other_database_and_commit_after_the_overload() {
-    const CALL_COUNT: u64 = 1000;
-    let mut cluster = MockCluster::start(1, None);
-    let client = cluster
-        .connect_client(|config| (config.total_timeout, config.overload_timeout) = (NEVER, NEVER))
-        .await;
-    let first_call = spawn_commit(&client);
-    let first_attempt = cluster.receive_attempt().await;
-    let Operation::Commit { bundle: refused_bundle, .. } = first_attempt.operation.clone() else {
-        panic!("expected a commit")
-    };
-    first_attempt.send_credit_refusal();
-    // The commit of the other database ends the overload.
-    let has_recovered = std::sync::OnceLock::new();
-    cluster.answer_attempts(move |attempt| match &attempt.operation {
-        Operation::Commit { bundle, .. } if *bundle == refused_bundle && has_recovered.get().is_none() => {
-            attempt.send_credit_refusal()
-        }
-        _ => {
-            has_recovered.get_or_init(|| ());
-            attempt.send_commit(1);
-        }
+    wait_until("the calls have started", async || client.get_metrics().call_count == CALL_COUNT).await;
+    let read = tokio::spawn({
+        let request = ReadRequest { keys: vec![key!["gold"]], ..ReadRequest::default() };
+        let database = client.get_database("game");
+        async move { database.read(request).await }
     });
-    wait_until("the call is refused", async || client.get_metrics().refusal_count > 0).await;
-    let calls: Vec<_> = (0..CALL_COUNT).map(|_| spawn_commit(&client)).collect();
-    wait_until("the calls have started", async || client.get_metrics().call_count == CALL_COUNT + 1).await;
+    let mut held_attempts = Vec::new();
+    let read_attempt = loop {
+        match cluster.receive_attempt().await {
+            attempt if matches!(attempt.operation, Operation::Read(_)) => break attempt,
+            attempt => held_attempts.push(attempt),
+        }
+    };
+    assert!(held_attempts.len() <= 1024, "{} commits have passed the window", held_attempts.len());
+    read_attempt.send_unknown(UnknownReason::DatabaseNotFound);
+    assert_eq!(
+        read.await.unwrap(),
+        Err(Unknown::new(UnknownReason::DatabaseNotFound, "from the mock").into())
+    );
 
-    let other_outcome = client.get_database("other").commit(BundleBuilder::new()).await;
-    let outcomes = join_all(calls.into_iter().chain([first_call])).await;
-    for outcome in outcomes.into_iter().map(Result::unwrap).chain([other_outcome]) {
-        assert_eq!(outcome, CommitOutcome::Committed(build_commit(1)));
+    held_attempts.iter().for_each(|attempt| attempt.send_commit(1));
+    cluster.answer_attempts(|attempt| attempt.send_commit(1));
+    for outcome in join_all(calls).await {
+        assert_eq!(outcome.unwrap(), CommitOutcome::Committed(build_commit(1)));
     }
+    assert_eq!(client.get_metrics().attempt_count, CALL_COUNT + 1);
 }
 
 #[tokio::test]
 async fn call_is_not_overloaded_if_an_earlier_attempt_may_take_effect() {
     for first_reason in [None, Some(UnknownReason::Timeout)] {
         let mut cluster = MockCluster::start(1, None);
-        let client = cluster
-            .connect_client(|config| {
-                (config.total_timeout, config.attempt_timeout) = (NEVER, Duration::from_millis(100));
-                config.overload_timeout = Duration::from_millis(100);
-            })
-            .await;
+        let client = cluster.connect_client(|config| config.total_timeout = Duration::from_secs(3)).await;
         let call = spawn_commit(&client);
         let first_attempt = cluster.receive_attempt().await;
-        if let Some(reason) = first_reason {
-            first_attempt.send_unknown(reason);
+        match first_reason {
+            Some(reason) => first_attempt.send_unknown(reason),
+            None => first_attempt.end_stream(tonic::Status::unavailable("the stream ended")),
         }
-        cluster.answer_attempts(|attempt| attempt.send_credit_refusal());
+        cluster.answer_attempts(|attempt| attempt.send_unknown(UnknownReason::Overloaded));
         let outcome = tokio::time::timeout(WAIT_TIMEOUT, call).await.unwrap().unwrap();
         assert_eq!(get_unknown_reason(outcome), UnknownReason::Unavailable);
     }

@@ -59,12 +59,6 @@ impl Attempt {
         self.send_result(Err(Unknown::new(reason, "from the mock").into()));
     }
 
-    /// Refuses the attempt as a gateway does that has no credit for it.
-    pub fn send_credit_refusal(&self) {
-        let refusal = Err(Unknown::new(UnknownReason::Overloaded, "from the mock").into());
-        self.send_reply(StreamReply { credit_count: Some(0), ..StreamReply::new(self.tag, refusal) });
-    }
-
     pub fn send_malformed_reply(&self) {
         self.send_reply(StreamReply { tag: self.tag, ..Default::default() });
     }

@@ -187,11 +187,7 @@ fn encode_replies(mut batch: ReplyBatch, is_unready: bool) -> Bytes {
         } else {
             batch_bytes += reply_bytes;
         }
-        Some(v1::StreamReply {
-            preferred_gateway_id: reply.preferred_gateway.map(|node| node.0),
-            credit_count: reply.credit_count.map(u32::from),
-            ..message
-        })
+        Some(v1::StreamReply { preferred_gateway_id: reply.preferred_gateway.map(|node| node.0), ..message })
     };
     let replies = batch.replies.into_iter().filter_map(convert_reply).collect();
     encode_with_pages(
@@ -219,6 +215,5 @@ fn build_reply_header(reply: &Reply) -> v1::StreamReply {
         tag: reply.client_tag,
         result: None,
         preferred_gateway_id: reply.preferred_gateway.map(|node| node.0),
-        credit_count: reply.credit_count.map(u32::from),
     }
 }

@@ -291,7 +291,6 @@ fn write_reply(reply: &Reply, ranges: &[RangeRead], output: &mut Vec<u8>) {
             object.add_field("index", &reply.client_tag);
             object.add_field("status_code", &u32::from(status_code));
             object.add_optional_field("preferred_gateway", &reply.preferred_gateway.map(|node| node.0));
-            object.add_optional_field("credit_count", &reply.credit_count.map(u32::from));
             object.add_field("body", body);
         });
         output.push(b'\n');

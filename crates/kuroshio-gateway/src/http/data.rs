@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use futures::StreamExt;
 use kuroshio_catalog::{Access, Binding};
 use kuroshio_expression::compile_operation;
@@ -23,8 +23,8 @@ use kuroshio_service::{
 use super::extract::{Authenticated, CallParameters, PathParameters, read_json};
 use super::read_text::insert_entries;
 use super::reply::{
-    CREDIT_COUNT_HEADER, GATEWAY_HEADER, HttpError, HttpResult, PREFERRED_GATEWAY_HEADER, add_node_header,
-    reply_with_body, reply_with_json, reply_with_text, reply_within_budget,
+    GATEWAY_HEADER, HttpError, HttpResult, PREFERRED_GATEWAY_HEADER, add_node_header, reply_with_body,
+    reply_with_json, reply_with_text, reply_within_budget,
 };
 
 /// Names this gateway and the preferred one for `route` in the headers of `response`.
@@ -33,14 +33,6 @@ fn add_gateway_hint(service: &Service, route: FencedRoute, mut response: Respons
         add_node_header(&mut response, GATEWAY_HEADER, affinity.get_local_gateway());
         add_node_header(&mut response, PREFERRED_GATEWAY_HEADER, affinity.choose_gateway(route.route));
     }
-    response
-}
-
-/// Returns the response for `result`, with the credits that the shard's reply has given to `session`.
-fn add_credit_count(session: &Session, result: HttpResult) -> Response {
-    let mut response = result.into_response();
-    let credit_count = *session.credit_count.0.lock();
-    response.headers_mut().extend(credit_count.map(|count| (CREDIT_COUNT_HEADER, u16::from(count).into())));
     response
 }
 
@@ -93,7 +85,7 @@ pub async fn commit_bundle<Form: FromJson + Into<CommitRequest> + Send + 'static
         .require_binding(&session, &name, &database, Binding::for_operation(&operation, incarnation))
         .await?;
     let result = reply_with_outcome(&service, &session, route, operation).await;
-    Ok(add_credit_count(&session, result.map(|response| add_gateway_hint(&service, route, response))))
+    result.map(|response| add_gateway_hint(&service, route, response))
 }
 
 async fn reply_with_outcome(
@@ -147,7 +139,7 @@ pub async fn cancel_request(
     service
         .require_binding(&session, &name, &database, Binding::for_operation(&operation, incarnation))
         .await?;
-    Ok(add_credit_count(&session, reply_with_outcome(&service, &session, route, operation).await))
+    reply_with_outcome(&service, &session, route, operation).await
 }
 
 pub async fn look_up_request(
@@ -160,7 +152,7 @@ pub async fn look_up_request(
     let route = service.resolve_bound_database(&session, &name, Access::Read, binding).await?.route;
     let _charge = service.charge_database(&session, route, 0)?;
     let operation = Operation::Lookup(OutcomeRequest { request_id }.parse_id()?);
-    Ok(add_credit_count(&session, reply_with_outcome(&service, &session, route, operation).await))
+    reply_with_outcome(&service, &session, route, operation).await
 }
 
 pub struct IncarnationReply(pub u64);
@@ -206,6 +198,5 @@ pub async fn read_entries(
         let parts = insert_entries(reservation.attach_to(text), entries);
         HttpResult::Ok(reply_with_body(Body::from_stream(parts.map(Ok::<_, Infallible>))))
     });
-    let result = reply.await.map(|response| add_gateway_hint(&service, database.route, response));
-    Ok(add_credit_count(&session, result))
+    reply.await.map(|response| add_gateway_hint(&service, database.route, response))
 }

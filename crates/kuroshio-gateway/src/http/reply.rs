@@ -16,9 +16,6 @@ pub const GATEWAY_HEADER: HeaderName = HeaderName::from_static("kuroshio-gateway
 /// The id of the node of the same region through which the database's leader is closest.
 pub const PREFERRED_GATEWAY_HEADER: HeaderName = HeaderName::from_static("kuroshio-preferred-gateway");
 
-/// The `credit_count` of a call on its own route.
-pub const CREDIT_COUNT_HEADER: HeaderName = HeaderName::from_static("kuroshio-credit-count");
-
 /// The media type of the response to a batch.
 pub const LINES_MEDIA_TYPE: &str = "application/x-ndjson";
 

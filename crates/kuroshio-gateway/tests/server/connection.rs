@@ -328,22 +328,3 @@ async fn replies_of_both_http_versions_have_the_date() {
         }
     }
 }
-
-#[tokio::test]
-async fn single_calls_report_their_credits() {
-    let gateway = TestGateway::start().await;
-    for (credit_count, expected_header) in [(None, None), (Some(0), Some("0")), (Some(3), Some("3"))] {
-        gateway.cluster.state.lock().credit_count = credit_count;
-        for (method, route, body) in [
-            (Method::POST, "commit", r#"{"request_id": "a"}"#),
-            (Method::POST, "cancel", r#"{"request_id": "a"}"#),
-            (Method::POST, "read", "{}"),
-            (Method::GET, "requests/unseen", ""),
-        ] {
-            let request = gateway.build_request(method, &format!("/v1/databases/game/{route}"));
-            let response = request.body(body).send().await.unwrap();
-            let header = response.headers().get("kuroshio-credit-count");
-            assert_eq!(header.map(|value| value.to_str().unwrap()), expected_header, "{route}");
-        }
-    }
-}

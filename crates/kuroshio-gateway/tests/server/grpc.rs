@@ -395,29 +395,25 @@ async fn queries_of_every_protocol_carry_the_revision_of_the_database() {
 }
 
 #[tokio::test]
-async fn stream_passes_the_timeout_to_the_router_and_returns_its_credits() {
+async fn stream_passes_the_timeout_to_the_router() {
     let mut fixture = Fixture::start(GatewayLimits::default()).await;
     let mut stream = fixture.open_stream(ADMIN_TOKEN).await;
     let max_timeout = GatewayLimits::default().request_timeout;
-    for (timeout_ms, credit_count, expected_timeout) in [
-        (Some(700), Some(2), Duration::from_millis(700)),
-        (Some(u32::MAX), Some(0), max_timeout),
-        (None, None, max_timeout),
-    ] {
+    for (timeout_ms, expected_timeout) in
+        [(Some(700), Duration::from_millis(700)), (Some(u32::MAX), max_timeout), (None, max_timeout)]
+    {
         fixture.gateway.cluster.state.lock().timeouts.clear();
-        (stream.timeout_ms, fixture.gateway.cluster.state.lock().credit_count) = (timeout_ms, credit_count);
+        stream.timeout_ms = timeout_ms;
         // The number of keys selects how a read reserves memory.
         let reads = [1, 10, 200_u32].map(|key_count| {
             Operation::Read(build_read("game", (0..key_count).map(|index| key![index]).collect()))
         });
         stream
             .send_batch(reads.into_iter().chain([Operation::Commit(build_commit("game", build_addition()))]));
-        let mut credit_counts = Vec::new();
-        while credit_counts.len() < 4 {
-            let batch = stream.replies.message().await.unwrap().unwrap();
-            credit_counts.extend(batch.replies.iter().map(|reply| reply.credit_count));
+        let mut reply_count = 0;
+        while reply_count < 4 {
+            reply_count += stream.replies.message().await.unwrap().unwrap().replies.len();
         }
-        assert_eq!(credit_counts, [credit_count.map(u32::from); 4]);
         assert_eq!(fixture.gateway.cluster.state.lock().timeouts, [expected_timeout; 4]);
     }
 }

@@ -20,8 +20,6 @@ const TERM: u64 = 1;
 
 #[derive(Default)]
 pub struct ClusterState {
-    /// The credits that each result returns.
-    pub credit_count: Option<u8>,
     /// The timeout of each element of `operations`.
     pub timeouts: Vec<Duration>,
     /// The free memory that the gateway reported with each element of `operations`.
@@ -54,7 +52,6 @@ pub struct ClusterState {
 }
 
 struct Waiter {
-    credit_count: Option<u8>,
     tag: u64,
     sink: Arc<dyn ResultSink>,
     failure: Option<UnknownReason>,
@@ -137,11 +134,7 @@ impl LocalCluster {
                 let result = waiter.failure.map_or(result, encode_failure);
                 match held_results {
                     Some(held_results) if waiter.is_tenant => held_results.push((waiter, result)),
-                    _ => waiter.sink.deliver_results(vec![Delivery {
-                        tag: waiter.tag,
-                        result,
-                        credit_count: waiter.credit_count,
-                    }]),
+                    _ => waiter.sink.deliver_results(vec![Delivery { tag: waiter.tag, result }]),
                 }
             }
         }
@@ -150,11 +143,7 @@ impl LocalCluster {
 
 fn deliver_held_results(held_results: Option<Vec<(Waiter, Bytes)>>) {
     for (waiter, result) in held_results.into_iter().flatten() {
-        waiter.sink.deliver_results(vec![Delivery {
-            tag: waiter.tag,
-            result,
-            credit_count: waiter.credit_count,
-        }]);
+        waiter.sink.deliver_results(vec![Delivery { tag: waiter.tag, result }]);
     }
 }
 
@@ -235,7 +224,6 @@ impl ClusterClient for LocalCluster {
             state.waiters.insert(
                 state.next_token,
                 Waiter {
-                    credit_count: state.credit_count,
                     tag,
                     sink: sink.clone(),
                     failure,

@@ -72,6 +72,7 @@ async fn speculate_additions(
     tasks: &mut JoinSet<Commit>,
     counts: Range<usize>,
 ) -> bool {
+    const CLIENT_CALL_COUNT: usize = 500;
     // No answer can arrive, and a client with a retry budget would hold back its calls after one refusal.
     let config = ClientConfig {
         attempt_timeout: WAIT_TIMEOUT / 10,
@@ -79,9 +80,11 @@ async fn speculate_additions(
         min_retries_per_s: u32::MAX,
         ..ClientConfig::new([&cluster.get_node(leader).url], &cluster.file.admin_token)
     };
-    let client = Client::connect(config).await.unwrap();
     for count in counts.step_by(STEP_COUNT) {
-        ledger.spawn_additions(&client, tasks, STEP_COUNT);
+        // A client without answers sends only its first window.
+        for _ in 0..STEP_COUNT / CLIENT_CALL_COUNT {
+            ledger.spawn_additions(&Client::connect(config.clone()).await.unwrap(), tasks, CLIENT_CALL_COUNT);
+        }
         let deadline = Instant::now() + WAIT_TIMEOUT / 6;
         while cluster.read_metric(leader, "kuroshio_pipeline_speculated_bundles").await
             < (count + STEP_COUNT) as f64
@@ -152,7 +155,6 @@ async fn retry_storm_applies_each_addition_once() {
     let mut clients = Vec::new();
     for url in cluster.file.get_gateway_urls(&cluster.file.regions[1]) {
         let config = ClientConfig {
-            attempt_timeout: Duration::from_millis(40),
             total_timeout: WAIT_TIMEOUT,
             min_retries_per_s: u32::MAX,
             ..ClientConfig::new([url], &cluster.file.admin_token)
@@ -163,7 +165,7 @@ async fn retry_storm_applies_each_addition_once() {
     let mut calls = JoinSet::new();
     for index in 0..addition_count {
         let addition = ledger.build_addition();
-        for (client, delay_ms) in clients.iter().cloned().zip([0, 30, 100]) {
+        for (client, delay_ms) in clients.iter().cloned().cycle().zip([0, 30, 100, 40, 70, 140, 120, 150, 220]) {
             let (ledger, addition) = (ledger.clone(), addition.clone());
             calls.spawn(async move {
                 tokio::time::sleep(Duration::from_millis(delay_ms)).await;
@@ -183,14 +185,9 @@ async fn retry_storm_applies_each_addition_once() {
     let summary = ledger.check_ledger().await;
     assert_eq!(
         (summary.committed_count, summary.repeated_outcome_count),
-        (addition_count, 2 * addition_count)
+        (addition_count, 8 * addition_count)
     );
     assert!(summary.term_change_count >= 1, "{summary:?}");
-    let attempt_count: u64 = clients.iter().map(|client| client.get_metrics().attempt_count).sum();
-    assert!(
-        attempt_count > 4 * addition_count,
-        "attempt_count is {attempt_count}, expected retries on each gateway"
-    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
