@@ -1,103 +1,212 @@
 #!/usr/bin/env python3
-"""Overloads one database, and prints what that database and nine others experience.
+"""Runs the scenarios of workloads/overload, and compares each program's medians with their limits (docs/performance.md).
 
-Each scenario starts three nodes with an 8 ms disk. The nine databases get 3,000 purchases per second, first alone and then
-beside the overload. Three of them share the overloaded database's shard, and all use the same token.
+Each run starts two regions of three nodes, with one core each, an RTT of 150 ms, 1% loss and an 8 ms fsync. The load gets the
+remaining cores, of which it needs two, or five for `cluster-overload`. The rates suit a core on which one database sustains
+29,000 bundles/s; `--rate-factor` scales them. The programs alternate. Set TMPDIR to a directory in memory.
 """
 
 import argparse
 import contextlib
+import json
+import os
+import random
+import shutil
+import signal
+import statistics
+import sys
+import threading
 import time
+import tomllib
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
 
-from dev_cluster import Bench, DevCluster, evict_tables, get_available_cpus, read_steal_s, run_dev_cluster
+from dev_cluster import DevCluster, Json, get_available_cpus, pin_process, read_process_cpu_s, run_dev_cluster
 
-WARMUP_S = 2
-RECOVERY_S = 3
-# The fields of the tenant and of its transaction.
+WORKLOAD_DIRECTORY = Path(__file__).parent.parent / "workloads/overload"
+DEV_FLAGS = [
+    "--regions=2",
+    "--loss-percent=1",
+    "--fsync-delay-ms=8",
+    "--set=memory_mib = 2400",
+    "--set=worker_thread_count = 1",
+]
+LATENCY_FIELDS = ["local_commit_ms", "local_read_ms", "remote_commit_excess_ms", "remote_read_excess_ms"]
+FAULT_START_S = 2.5
+
+
+class NodeSampler:
+    """Reads the metrics and the CPU time of each node once per second, from the end of the warm-up."""
+
+    def __init__(self, cluster: DevCluster) -> None:
+        self.cluster, self.start_s, self.end_event = cluster, time.monotonic(), threading.Event()
+        self.samples: dict[int, list[dict[str, float]]] = {pid: [] for pid in cluster.pids}
+
+    def wait_until(self, time_s: float) -> bool:
+        """Returns False if the run ends before `time_s`."""
+        return not self.end_event.wait(max(0.0, self.start_s + time_s - time.monotonic()))
+
+    def sample_node(self, node: Json) -> None:
+        second = 0
+        while self.wait_until(second):
+            with contextlib.suppress(OSError):
+                sample = self.cluster.read_metrics(node)
+                sample.update(time_s=time.monotonic() - self.start_s, cpu_s=read_process_cpu_s(node["pid"]))
+                self.samples[node["pid"]].append(sample)
+            second += 1
+
+    def sum_increases(self, metric: str) -> float:
+        return sum(series[-1][metric] - series[0][metric] for series in self.samples.values() if series)
+
+    def find_busiest_leader(self) -> int:
+        """Waits for the time of the fault, and returns the process that has committed the most bundles."""
+        self.wait_until(FAULT_START_S)
+        metric = "pipeline_durable_bundles_total"
+        return max(self.samples, key=lambda pid: self.samples[pid][-1][metric] - self.samples[pid][0][metric])
+
+
+def pause_process(pid: int, duration_s: float) -> None:
+    os.kill(pid, signal.SIGSTOP)
+    time.sleep(duration_s)
+    os.kill(pid, signal.SIGCONT)
+
+
+def starve_leader(sampler: NodeSampler) -> None:
+    """Takes 60% of the leader's core for 3 s."""
+    pid = sampler.find_busiest_leader()
+    while time.monotonic() < sampler.start_s + FAULT_START_S + 3:
+        pause_process(pid, 0.006)
+        time.sleep(0.004)
+
+
+def pause_nodes_randomly(sampler: NodeSampler) -> None:
+    """Pauses each node for 20 to 100 ms at a time, and for 25% of 10 s."""
+
+    def pause_node(index: int) -> None:
+        generator = random.Random(index)
+        while not sampler.end_event.wait(generator.expovariate(1 / 0.18)) and time.monotonic() < sampler.start_s + 10:
+            pause_process(sampler.cluster.pids[index], generator.uniform(0.02, 0.1))
+
+    with ThreadPoolExecutor(len(sampler.cluster.pids)) as pool:
+        list(pool.map(pause_node, range(len(sampler.cluster.pids))))
+
+
+@dataclass(frozen=True)
+class Scenario:
+    """The limits are p99 latencies in ms above the RTT."""
+
+    hot_limit_ms: float
+    neighbor_limit_ms: float
+    inject_fault: Callable[[NodeSampler], object] = lambda _: None
+    duplicate_limit_percent: float = 100
+    # The whole cluster is overloaded: its nodes share three cores, and the hot tenant's requests may stay unanswered.
+    is_lasting: bool = False
+
+
 SCENARIOS = {
-    "commits": ("key_count = 100000\nvalue_bytes = [200, 200]", 'commit = ["add c0 -1", "set v0"]'),
-    "scans": ("key_count = 100000\nvalue_bytes = [16, 16]", 'read = ["scan v0 100"]'),
-    "cold-reads": ("key_count = 300000\nvalue_bytes = [1000, 1000]", 'read = ["get v0", "get v1", "get v2"]'),
+    "hot-step": Scenario(3000, 120),
+    "read-step": Scenario(3000, 150),
+    "pause-at-peak": Scenario(400, 80, lambda sampler: pause_process(sampler.find_busiest_leader(), 0.25)),
+    "kill-at-peak": Scenario(500, 130, lambda sampler: os.kill(sampler.find_busiest_leader(), signal.SIGKILL)),
+    "frozen-leader": Scenario(1200, 300, lambda sampler: pause_process(sampler.find_busiest_leader(), 5)),
+    "starved-leader": Scenario(1600, 180, starve_leader),
+    "moving-hot-spot": Scenario(600, 100),
+    "noisy-nodes": Scenario(400, 300, pause_nodes_randomly, duplicate_limit_percent=5),
+    "subscribers-step": Scenario(2000, 200),
+    "cluster-overload": Scenario(5000, 1000, duplicate_limit_percent=3, is_lasting=True),
 }
-NEIGHBORS = ("key_count = 1000\nvalue_bytes = [200, 200]", 'commit = ["add c0 -1", "set v0"]')
 
 
-def format_workload(fields: tuple[str, str], database_count: int, rate: int, duration_s: int) -> str:
-    return f"""
-        name = "overload"\nseed = 1\nwarmup_s = {WARMUP_S}\nduration_s = {duration_s}\nrate = {rate}
-        [[tenant]]
-        name = "tenant"\nweight = 1\ndatabase_count = {database_count}\ndatabase_zipf = 0.0
-        remote_fraction = 0.0\nkey_zipf = 0.0\npreload_fraction = 1.0\n{fields[0]}
-        [[tenant.transaction]]
-        name = "transaction"\nweight = 1\n{fields[1]}
-    """
+def prepare_workload(name: str, arguments: argparse.Namespace, directory: Path) -> list[object]:
+    """Writes the workload of the scenario `name` to `directory`, and returns the flags that select it."""
+    text = (WORKLOAD_DIRECTORY / f"{name}.toml").read_text()
+    rate = round(tomllib.loads(text)["rate"] * arguments.rate_factor)
+    if arguments.client_count:
+        text += f"\n[client]\ncount = {arguments.client_count}\n"
+    (directory / "workload.toml").write_text(text)
+    return ["--workload", directory / "workload.toml", f"--rate={rate}", "--max-in-flight-mib=4096"]
 
 
-def run_load(
-    cluster: DevCluster, name: str, workload: str, thread_count: int
-) -> contextlib.AbstractContextManager[Bench]:
-    path = cluster.directory / f"{name}.toml"
-    path.write_text(workload)
-    return cluster.run_bench(name, "--workload", path, "--threads", thread_count, "--request-timeout-s", 5)
+def run_scenario(programs: str, name: str, arguments: argparse.Namespace, label: str) -> dict[str, float]:
+    scenario, (node_program, _, client_program) = SCENARIOS[name], programs.partition(",")
+    cpus = get_available_cpus()
+    node_core_count = 3 if scenario.is_lasting else 6
+    if len(cpus) < 8:
+        sys.exit(f"{len(cpus)} cores are available, expected at least 8")
+    with run_dev_cluster(node_program, *DEV_FLAGS, cpus=cpus[-node_core_count:]) as cluster:
+        for index, pid in enumerate(cluster.pids):
+            pin_process(pid, [cpus[-1 - index % node_core_count]])
+        cluster.program, cluster.load_cpus = client_program or node_program, cpus[:-node_core_count]
+        flags = [*prepare_workload(name, arguments, cluster.directory), f"--threads={len(cluster.load_cpus)}"]
+        flags.append(f"--request-timeout-s={5 if scenario.is_lasting else 30}")
+        with cluster.run_bench("bench", *flags) as bench, ThreadPoolExecutor(len(cluster.nodes) + 1) as pool:
+            bench.wait_for_warmup()
+            sampler = NodeSampler(cluster)
+            tasks = [pool.submit(sampler.sample_node, node) for node in cluster.nodes]
+            tasks.append(pool.submit(scenario.inject_fault, sampler))
+            try:
+                report = bench.wait_for_report()
+            finally:
+                sampler.end_event.set()
+            for task in tasks:
+                task.result()
+        if arguments.output_directory:
+            directory = arguments.output_directory / label
+            directory.mkdir(parents=True, exist_ok=True)
+            (directory / "samples.json").write_text(json.dumps(sampler.samples))
+            for path in [*cluster.directory.glob("bench.*"), *cluster.directory.glob("data/nodes/*/*.log")]:
+                shutil.copy(
+                    path, directory / f"{path.parent.name}-{path.name}".replace(f"{cluster.directory.name}-", "")
+                )
+    result = {"completed_per_s": report["completed_per_s"]}
+    for prefix, tenant in [("hot", report["tenants"]["title"]), ("neighbor", report["tenants"]["neighbor"])]:
+        result[f"{prefix}_unanswered"] = tenant["unknown_count"]
+        result[f"{prefix}_p99_ms"] = max(
+            tenant[field]["answered_p99"] for field in LATENCY_FIELDS if tenant[field]["count"]
+        )
+    bundle_count = sampler.sum_increases("pipeline_durable_bundles_total")
+    result["duplicate_percent"] = 100 * sampler.sum_increases("pipeline_duplicates_total") / bundle_count
+    result["leader_changes"] = sampler.sum_increases("replica_leaderships_total")
+    result["send_delay_p99_ms"] = report["send_delay_ms"]["p99"]
+    return result
 
 
-def run_scenario(arguments: argparse.Namespace, name: str, rate: int) -> str:
-    duration_s, core_count = arguments.duration_s, arguments.cores_per_node
-    neighbors = format_workload(NEIGHBORS, 9, 3000, duration_s - WARMUP_S - 1)
-    overload = format_workload(SCENARIOS[name], 1, rate, duration_s + RECOVERY_S)
-    overload += f"[[phase]]\nstart_s = {duration_s}\nrate_multiplier = 0.1\n"
-    flags = ["--base-port", arguments.base_port]
-    flags += ["--regions", 1, "--fsync-delay-ms", 8]
-    flags += ["--set", f"memory_mib = {512 if name == 'cold-reads' else 4096}"]
-    with run_dev_cluster(arguments.program, *flags, cpus=get_available_cpus()[: 3 * core_count]) as cluster:
-        cluster.pin_nodes(core_count)
-        steal_s = read_steal_s()
-        with run_load(cluster, "alone", neighbors, 1) as bench:
-            alone = bench.wait_for_report()
-        with run_load(cluster, "overload", overload, max(1, len(cluster.load_cpus) * 2 // 3)) as load:
-            load.wait_for_warmup()
-            end_s = time.monotonic() + duration_s
-            with run_load(cluster, "beside", neighbors, 1) as bench:
-                while name == "cold-reads" and time.monotonic() < end_s:
-                    evict_tables(cluster.directory)
-                    time.sleep(0.1)
-                beside = bench.wait_for_report()
-            steal_s = read_steal_s() - steal_s
-            overloaded = load.wait_for_report()
-    alone_ms, beside_ms = (report["local_commit_ms"]["p99"] for report in (alone, beside))
-    counts = [point["completed_count"] for point in overloaded["timeline"]]
-    latencies = overloaded["local_commit_ms" if name == "commits" else "local_read_ms"]
-    return (
-        f"{name} {rate}/s: others' p99 {alone_ms:.1f} -> {beside_ms:.1f} ms,"
-        f" send delay {beside['send_delay_ms']['p99']:.1f} ms, {beside['unknown_count']} refused; thousands per s"
-        f" {' '.join(f'{count / 1000:.0f}' for count in counts)};"
-        f" answered p99 {latencies.get('answered_p99', latencies['p99']):.0f} ms;"
-        f" unknown after {overloaded.get('unknown_delay_ms', {}).get('max', '-')} ms;"
-        f" shed {overloaded['shed_count']}; steal {steal_s:.0f} s"
-    )
+def list_misses(scenario: Scenario, result: dict[str, float]) -> list[str]:
+    limits = {
+        "hot_unanswered": float("inf") if scenario.is_lasting else 0,
+        "hot_p99_ms": scenario.hot_limit_ms,
+        "neighbor_unanswered": 0,
+        "neighbor_p99_ms": scenario.neighbor_limit_ms,
+        "duplicate_percent": scenario.duplicate_limit_percent,
+    }
+    return [f"{field} > {limit}" for field, limit in limits.items() if result[field] > limit]
 
 
-def parse_scenario(text: str) -> tuple[str, int]:
-    name, _, rate = text.partition("=")
-    if name not in SCENARIOS or not rate.isdecimal():
-        raise argparse.ArgumentTypeError(f"got {text!r}, expected NAME=RATE with a name in {list(SCENARIOS)}")
-    return name, int(rate)
+def format_result(result: dict[str, float]) -> str:
+    return ", ".join(f"{field} {value:.0f}" for field, value in result.items())
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("program", help="a release build of kuroshio")
-    parser.add_argument("scenarios", nargs="+", type=parse_scenario, help=f"NAME=RATE: {', '.join(SCENARIOS)}")
-    parser.add_argument("--cores-per-node", type=int, default=2)
-    parser.add_argument("--duration-s", type=int, default=8, help=f"of the overload, after {WARMUP_S} s of it")
-    parser.add_argument("--base-port", type=int, default=29000)
+    parser.add_argument("programs", nargs="+", help="a kuroshio program, or NODES,CLIENT to mix two versions")
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--rate-factor", type=float, default=1.0)
+    parser.add_argument("--client-count", type=int, help="the independent SDK clients of each region")
+    parser.add_argument("--output-directory", type=Path, help="keeps the reports, logs and metrics of each run")
     arguments = parser.parse_args()
-    if not 0 < 3 * arguments.cores_per_node < len(get_available_cpus()):
-        parser.error(f"--cores-per-node is {arguments.cores_per_node}, expected under a third of the CPUs")
-    if arguments.duration_s <= WARMUP_S + 1:
-        parser.error(f"--duration-s is {arguments.duration_s}, expected more than {WARMUP_S + 1}")
-    for name, rate in arguments.scenarios:
-        print(run_scenario(arguments, name, rate), flush=True)
+    for name in arguments.scenarios:
+        results: dict[str, list[dict[str, float]]] = {programs: [] for programs in arguments.programs}
+        for repeat in range(arguments.repeats):
+            for index, programs in enumerate(arguments.programs):
+                results[programs].append(run_scenario(programs, name, arguments, f"{name}-{index}-{repeat}"))
+                print(f"  {name} {programs}: {format_result(results[programs][-1])}", flush=True)
+        for programs, runs in results.items():
+            medians = {field: statistics.median(run[field] for run in runs) for field in runs[0]}
+            verdict = ", ".join(list_misses(SCENARIOS[name], medians)) or "within the limits"
+            print(f"{name} {programs}, median: {format_result(medians)}: {verdict}", flush=True)
 
 
 if __name__ == "__main__":

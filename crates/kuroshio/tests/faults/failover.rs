@@ -165,7 +165,9 @@ async fn retry_storm_applies_each_addition_once() {
     let mut calls = JoinSet::new();
     for index in 0..addition_count {
         let addition = ledger.build_addition();
-        for (client, delay_ms) in clients.iter().cloned().cycle().zip([0, 30, 100, 40, 70, 140, 120, 150, 220]) {
+        for (client, delay_ms) in
+            clients.iter().cloned().cycle().zip([0, 30, 100, 40, 70, 140, 120, 150, 220])
+        {
             let (ledger, addition) = (ledger.clone(), addition.clone());
             calls.spawn(async move {
                 tokio::time::sleep(Duration::from_millis(delay_ms)).await;

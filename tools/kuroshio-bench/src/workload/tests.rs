@@ -9,8 +9,11 @@ fn load_text(text: &str) -> Result<Workload> {
 
 #[test]
 fn loads_the_shipped_workloads() {
-    let paths = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads")).unwrap();
-    let texts: Vec<_> = paths.map(|entry| std::fs::read_to_string(entry.unwrap().path()).unwrap()).collect();
+    let directory = std::path::Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads"));
+    let entries = [directory, &directory.join("overload")].map(|path| std::fs::read_dir(path).unwrap());
+    let paths =
+        entries.into_iter().flatten().map(|entry| entry.unwrap().path()).filter(|path| path.is_file());
+    let texts: Vec<_> = paths.map(|path| std::fs::read_to_string(path).unwrap()).collect();
     assert!(texts.len() >= 3);
     for text in texts {
         load_text(&text).unwrap();
