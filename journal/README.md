@@ -21,6 +21,8 @@ fixed bug. [Their index](bugs/README.md) lists every file. See also the [bugs th
 - [Cold reads](decisions/cold-reads.md)
 - [Cold writes](decisions/cold-writes.md)
 - [Compaction, tombstones and sustained load](decisions/compaction.md)
+- [Compression, read-ahead and the sizes of compactions](decisions/compression.md)
+- [Snapshots are ingested as sorted files](decisions/ingestion.md)
 - [Concurrent CI, and property tests of HTTP/2](decisions/concurrent-ci.md)
 - [The reach of tokens and certificates](decisions/credentials.md)
 - [Removing dead members early](decisions/dead-members.md)

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::StreamExt;
 use kuroshio_admission::DiskSpace;
+use kuroshio_proto::ProtocolVersion;
 use kuroshio_rocksdb::RocksStore;
 use kuroshio_storage::{LogOptions, SegmentedStore, StorageError};
 
@@ -110,6 +112,19 @@ impl Node {
             std::thread::sleep(DISK_POLL_INTERVAL);
         }
         step()
+    }
+
+    /// Enables compression once no earlier program can open the store.
+    pub(crate) async fn enable_compression(self: Arc<Self>) {
+        let mut topologies = self.get_catalog().subscribe_topology();
+        while self.get_catalog().get_cluster_version() < ProtocolVersion::V9 {
+            topologies.next().await;
+        }
+        let node = self.clone();
+        let enable = move || node.run_reclamation(|| node.store.rocksdb.enable_compression());
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(enable).await {
+            self.stop_on_storage_error(&error);
+        }
     }
 
     pub(crate) async fn reclaim_disk_space(self: &Arc<Self>) {

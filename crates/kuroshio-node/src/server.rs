@@ -22,8 +22,8 @@ use crate::watchdog::start_watchdog;
 
 /// The threads for jobs. Cold reads wait for the disk, so there are more threads than cores.
 const MAX_JOB_THREAD_COUNT: usize = 64;
-/// The file descriptors that client connections cannot take.
-const RESERVED_FILE_COUNT: u64 = 3072;
+/// The file descriptors that client connections cannot take, besides those of RocksDB.
+const RESERVED_FILE_COUNT: u64 = 2560;
 
 /// Runs the node that the file at `config_path` configures, and ends the process after SIGINT, SIGTERM or a panic.
 /// It returns only if the node cannot start. `release_freed_memory` makes the allocator return its free memory to the
@@ -118,6 +118,7 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
     spawn_task(&node, |node| async move { node.monitor_histories().await });
     spawn_task(&node, |node| async move { node.monitor_disk().await });
     spawn_task(&node, |node| async move { node.monitor_memory(release_freed_memory).await });
+    spawn_task(&node, Node::enable_compression);
     spawn_task(&node, |node| async move { node.reclaim_disk_space().await });
     spawn_task(&node, |node| async move { node.activity.rotate_windows().await });
     spawn_task(&node, |node| async move {
@@ -162,7 +163,8 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
 /// Leaves file descriptors to the log, the store and the peers, because the node stops if it cannot open a file.
 fn compute_max_connection_count() -> usize {
     let file_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let reserved_count = RESERVED_FILE_COUNT.min(file_count / 4 * 3);
+    let reserved_count =
+        (RESERVED_FILE_COUNT + kuroshio_rocksdb::get_max_open_file_count()).min(file_count / 4 * 3);
     GatewayLimits::default().max_connection_count.min((file_count - reserved_count) as usize)
 }
 

@@ -43,6 +43,7 @@ mod role;
 mod snapshot;
 mod snapshot_download;
 mod snapshot_source;
+mod snapshot_writer;
 mod store;
 mod term_gaps;
 mod throttle;

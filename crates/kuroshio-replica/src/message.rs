@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::entry_log::{Entry, EntryPosition};
 use crate::membership::{Address, Membership, ReplicaId};
 use crate::records::AppliedState;
-use crate::snapshot::{Cursor, TransferId, iter_chunk_items};
+use crate::snapshot::{Cursor, TransferId, are_items_valid};
 use crate::{NodeSpeed, Placement};
 
 const WIRE_VERSION: u8 = 1;
@@ -414,7 +414,7 @@ fn is_body_valid(body: &Body, term: u64) -> bool {
         }
         Body::Snapshot(_, SnapshotMessage::Chunk(Chunk { range, items, remainder_starts })) => {
             [&range.start].into_iter().chain(remainder_starts).chain([&range.end]).is_sorted_by(|a, b| a < b)
-                && iter_chunk_items(items).all(|item| item.is_some())
+                && are_items_valid(items, &range.start, remainder_starts.first().unwrap_or(&range.end))
         }
         Body::RecoverReply(RecoverReply { last, committed, pending, committed_position, .. }) => {
             is_position_valid(*last)

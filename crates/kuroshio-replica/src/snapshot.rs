@@ -64,6 +64,18 @@ pub(crate) fn iter_chunk_items(mut items: &[u8]) -> impl Iterator<Item = Option<
     })
 }
 
+/// Returns whether `items` are well formed, and ascend within `start..end`.
+pub(crate) fn are_items_valid(items: &[u8], start: &Cursor, end: &Cursor) -> bool {
+    let (start, end) = ((start.table_index, &start.key[..]), (end.table_index, &end.key[..]));
+    let mut previous = None;
+    iter_chunk_items(items).all(|item| {
+        let position = item.and_then(|(table, key, _)| {
+            Some((REPLICATED_TABLES.iter().position(|&other| other == table)?, key))
+        });
+        std::mem::replace(&mut previous, position) < position && (Some(start)..Some(end)).contains(&position)
+    })
+}
+
 /// Reads the chunks of one shard from one view.
 pub(crate) struct ChunkReader<'a> {
     pub view: &'a dyn StoreSnapshot,

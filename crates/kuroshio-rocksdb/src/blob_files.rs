@@ -15,7 +15,6 @@ use crate::RocksStore;
 use crate::error::convert_error;
 use crate::garbage::{GarbageRange, get_file_bounds};
 use crate::reclamation::{DELETED_RANGE_REWRITE_RATIO, LAST_LEVEL};
-use crate::statistics::MAX_LEVELED_COMPACTION_BYTES;
 use crate::store::{build_write_options, get_family};
 
 /// A smaller row shares its page with others, and a scan reads them together.
@@ -144,7 +143,7 @@ fn select_file_count(files: &[BlobFile], table_bytes: u64) -> usize {
 
 /// Returns how many of the oldest `files` a collection can rewrite within `max_copy_bytes`, together with `table_bytes`.
 fn count_fitting_files(files: &[BlobFile], table_bytes: u64, max_copy_bytes: u64) -> usize {
-    let mut required_bytes = table_bytes.min(MAX_LEVELED_COMPACTION_BYTES);
+    let mut required_bytes = table_bytes;
     let has_space = |file: &&BlobFile| {
         required_bytes += file.size_bytes - file.garbage_bytes;
         required_bytes <= max_copy_bytes
@@ -246,15 +245,17 @@ impl RocksStore {
             return Ok(());
         };
         let max_copy_bytes = self.get_max_copy_bytes(Table::Data);
-        let file_count = count_fitting_files(&files[..collection.file_count], table_bytes, max_copy_bytes);
+        let step_bytes = table_bytes.min(self.sizes.get_max_input_bytes());
+        let file_count = count_fitting_files(&files[..collection.file_count], step_bytes, max_copy_bytes);
         if file_count == 0 {
             return Ok(());
         }
-        let copy_bytes = sum_live_bytes(&files[..file_count]) + table_bytes.min(MAX_LEVELED_COMPACTION_BYTES);
+        let copy_bytes = sum_live_bytes(&files[..file_count]) + step_bytes;
         let Some(_reservation) = self.try_reserve_copy(Table::Data, copy_bytes) else { return Ok(()) };
         let _suspension = collection.last_series_file.map(|_| self.suspend_compaction_pacing());
         let (database, family) = self.get_raw_handles();
-        // RocksDB rounds the number of files down.
+        // RocksDB rounds the number of files down. It applies the fraction anew in each step, so the later ones may rewrite
+        // further files. A step that fills the disk is abandoned.
         let file_fraction = f64::min(1.0, (file_count as f64 + 0.5) / files.len() as f64);
         // SAFETY: The handles are valid during the call.
         if !self.try_compaction(|| unsafe { kuroshio_rewrite_blob_files(database, family, file_fraction) })? {

@@ -21,9 +21,8 @@ struct rocksdb_env_t {
 
 struct FileCallbacks {
   void (*handle_open)();
-  void (*handle_blob_read)(int descriptor, uint64_t start_offset, uint64_t end_offset, bool is_compaction);
   // Returns the number of bytes, or a negated error number.
-  ssize_t (*read_file)(int descriptor, char* buffer, size_t size_bytes, uint64_t offset);
+  ssize_t (*read_file)(int descriptor, char* buffer, size_t size_bytes, uint64_t offset, bool is_sequential);
   void (*read_ahead)(int descriptor, size_t size_bytes, uint64_t offset);
   // Returns 0 or an error number.
   int (*handle_manifest_sync)(const char* path);
@@ -49,11 +48,8 @@ class TableFile final : public FSRandomAccessFile {
 
   IOStatus Read(uint64_t offset, size_t size_bytes, const IOOptions& options, Slice* result, char* buffer,
                 IODebugContext*) const override {
-    if (path_.ends_with(".blob")) {
-      callbacks_.handle_blob_read(descriptor_, offset, offset + size_bytes,
-                                  options.io_activity == Env::IOActivity::kCompaction);
-    }
-    const ssize_t read_bytes = callbacks_.read_file(descriptor_, buffer, size_bytes, offset);
+    const bool is_sequential = options.io_activity == Env::IOActivity::kCompaction && path_.ends_with(".blob");
+    const ssize_t read_bytes = callbacks_.read_file(descriptor_, buffer, size_bytes, offset, is_sequential);
     *result = Slice(buffer, read_bytes < 0 ? 0 : read_bytes);
     // Every cache miss returns this error, so it allocates no message.
     if (read_bytes == -EAGAIN) return IOStatus::IOError();

@@ -4,7 +4,8 @@
 //! the kernel load its pages in the background, and fails. The lookup's result is then discarded. RocksDB keeps nothing of
 //! a failed block read, so the lookup can be repeated.
 //!
-//! RocksDB reads each blob by itself. A blob file is in key order, so [`handle_blob_read`] reads ahead for long scans.
+//! RocksDB reads each blob by itself, and takes the padding between aligned blocks for a random read. Both kinds of files are
+//! in key order, so [`read_file`] reads ahead for long scans.
 
 use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int};
@@ -18,7 +19,9 @@ use rocksdb::perf::{PerfStatsLevel, set_perf_stats};
 use crate::hot_rows::handle_table_close;
 use crate::manifest::handle_manifest_sync;
 
-const BLOB_READ_AHEAD_BYTES: u64 = 256 << 10;
+/// A sequential read that enters an aligned window of this size starts the read of the next one.
+const WINDOW_BYTES: u64 = 256 << 10;
+const PAGE_BYTES: u64 = 4096;
 
 /// What the next file read of a thread does.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,8 +44,7 @@ thread_local! {
 #[repr(C)]
 struct FileCallbacks {
     handle_open: extern "C" fn(),
-    handle_blob_read: extern "C" fn(c_int, u64, u64, bool),
-    read_file: unsafe extern "C" fn(c_int, *mut u8, usize, u64) -> isize,
+    read_file: unsafe extern "C" fn(c_int, *mut u8, usize, u64, bool) -> isize,
     read_ahead: extern "C" fn(c_int, usize, u64),
     handle_manifest_sync: unsafe extern "C" fn(*const c_char) -> c_int,
     handle_table_close: unsafe extern "C" fn(*const c_char),
@@ -59,7 +61,6 @@ pub(crate) fn get_environment() -> Env {
     unsafe {
         Env::from_raw(kuroshio_get_environment(FileCallbacks {
             handle_open,
-            handle_blob_read,
             read_file,
             read_ahead,
             handle_manifest_sync,
@@ -94,19 +95,6 @@ extern "C" fn handle_open() {
     HAS_OPENED_FILE.set(true);
 }
 
-extern "C" fn handle_blob_read(descriptor: c_int, start_offset: u64, end_offset: u64, is_compaction: bool) {
-    if !is_compaction && !IS_IN_LONG_SCAN.get() {
-        return;
-    }
-    let mut last_byte = 0u8;
-    let vector = libc::iovec { iov_base: (&raw mut last_byte).cast(), iov_len: 1 };
-    let length = end_offset - start_offset + BLOB_READ_AHEAD_BYTES;
-    // SAFETY: `vector` describes `last_byte`.
-    if unsafe { libc::preadv2(descriptor, &vector, 1, end_offset as i64 - 1, libc::RWF_NOWAIT) } < 0 {
-        read_ahead(descriptor, length as usize, start_offset);
-    }
-}
-
 pub(crate) fn start_read(descriptor: c_int, size_bytes: usize, offset: u64) {
     // SAFETY: `posix_fadvise` takes no pointer.
     unsafe { libc::posix_fadvise(descriptor, offset as i64, size_bytes as i64, libc::POSIX_FADV_WILLNEED) };
@@ -118,7 +106,7 @@ extern "C" fn read_ahead(descriptor: c_int, size_bytes: usize, offset: u64) {
     perform_file_read(descriptor, offset, size_bytes, || {
         start_read(descriptor, size_bytes, offset);
         // The previous block may have loaded the page of `offset`.
-        let (mut byte, offset) = (0_u8, offset.next_multiple_of(4096));
+        let (mut byte, offset) = (0_u8, offset.next_multiple_of(PAGE_BYTES));
         // SAFETY: `byte` is valid for a write of one byte.
         unsafe { libc::pread(descriptor, (&raw mut byte).cast(), 1, offset as i64) };
     });
@@ -128,13 +116,33 @@ extern "C" fn read_ahead(descriptor: c_int, size_bytes: usize, offset: u64) {
 ///
 /// # Safety
 /// `buffer` must be valid for writes of `size_bytes`.
-unsafe extern "C" fn read_file(descriptor: c_int, buffer: *mut u8, size_bytes: usize, offset: u64) -> isize {
+unsafe extern "C" fn read_file(
+    descriptor: c_int,
+    buffer: *mut u8,
+    size_bytes: usize,
+    offset: u64,
+    is_sequential: bool,
+) -> isize {
     let read_from = |start: usize, flags| {
         let vector = libc::iovec { iov_base: buffer.wrapping_add(start).cast(), iov_len: size_bytes - start };
         // SAFETY: `vector` lies within `buffer`.
         let result = unsafe { libc::preadv2(descriptor, &vector, 1, offset as i64 + start as i64, flags) };
         usize::try_from(result).map_err(|_| io::Error::last_os_error())
     };
+    if is_sequential || IS_IN_LONG_SCAN.get() {
+        let (result, end_offset) = (read_from(0, libc::RWF_NOWAIT), offset + size_bytes as u64);
+        let is_cached = result.as_ref().is_ok_and(|&read_bytes| read_bytes == size_bytes);
+        let next_window_offset = (end_offset + 1).next_multiple_of(WINDOW_BYTES);
+        // A file system without the flag cannot tell what is cached.
+        if !is_cached && result.err().is_none_or(|error| error.kind() == io::ErrorKind::WouldBlock) {
+            read_ahead(descriptor, (next_window_offset + WINDOW_BYTES - offset) as usize, offset);
+        } else if offset < next_window_offset - WINDOW_BYTES + PAGE_BYTES {
+            start_read(descriptor, WINDOW_BYTES as usize, next_window_offset);
+        }
+        if is_cached {
+            return size_bytes as isize;
+        }
+    }
     let would_block = -libc::EAGAIN as isize;
     match READ_STATE.get() {
         _ if HAS_OPENED_FILE.get() => {}

@@ -11,6 +11,7 @@ mod file_reads;
 mod flush_listener;
 mod garbage;
 mod hot_rows;
+mod level_sizes;
 mod manifest;
 mod options;
 mod reclamation;
@@ -19,6 +20,6 @@ mod statistics;
 mod store;
 mod write_pacing;
 
-pub use options::RocksOptions;
+pub use options::{RocksOptions, get_max_open_file_count};
 pub use statistics::RocksStatistics;
 pub use store::RocksStore;

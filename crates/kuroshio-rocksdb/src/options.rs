@@ -4,31 +4,40 @@
 //! is the memory budget of the whole store.
 
 use std::fs::OpenOptions;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use kuroshio_storage::{StorageError, Table};
+use kuroshio_storage::{StorageError, Table, measure_disk_bytes};
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, ColumnFamilyDescriptor,
     DBCompactionStyle, DBCompressionType, DEFAULT_COLUMN_FAMILY_NAME, Env, LogLevel, Options,
     WriteBufferManager,
 };
+use rustix::process::{Resource, getrlimit};
 
 use crate::blob_files::enable_blob_files;
 use crate::error::convert_error;
 use crate::file_format::{CHECKSUM_TYPE, TABLE_FORMAT_VERSION};
 use crate::file_reads::get_environment;
 use crate::hot_rows::observe_written_rows;
+use crate::level_sizes::LevelSizes;
 
 const MIN_MEMORY_BYTES: usize = 8 << 20;
 const MAX_BACKGROUND_THREAD_COUNT: usize = 256;
 /// A block of this size fits in a page, with its trailer.
 const PAGE_BLOCK_BYTES: usize = 4096 - 8;
 pub(crate) const FILTER_BITS_PER_KEY: u64 = 10;
-const MAX_OPEN_FILES: i32 = 512;
-/// Larger memtables make each insertion slower, and each flush longer.
-const MAX_MEMTABLE_BYTES: usize = 64 << 20;
-pub(crate) const LEVEL_ZERO_FILE_COUNT: i32 = 16;
+/// The bounds of the open table and blob files. Every flush creates a blob file, and a lookup in a closed file opens it.
+const OPEN_FILE_COUNTS: RangeInclusive<u64> = 512..=65_536;
+/// The settings of compressed tables (`journal/decisions/compression.md`). Upper levels hold a tenth of the rows, and most
+/// of the reads and rewrites.
+pub(crate) const COMPRESSION_SETTINGS: [(&str, &str); 4] = [
+    ("bottommost_compression", "kZSTD"),
+    ("bottommost_compression_opts", "{enabled=true;level=1}"),
+    ("blob_compression_type", "kZSTD"),
+    ("blob_compression_opts", "{level=1}"),
+];
 /// A flush or compaction thread gets a third of the CPU share of a foreground thread. RocksDB's own setting, 19,
 /// gets 1.5%, which starves compaction on a saturated machine until writes stall.
 const BACKGROUND_NICE_INCREMENT: i32 = 5;
@@ -61,6 +70,12 @@ pub(crate) fn get_family_name(table: Table) -> &'static str {
     }
 }
 
+/// Returns the number of files that a store keeps open at most: a quarter of the limit of the process.
+pub fn get_max_open_file_count() -> u64 {
+    let process_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (process_count / 4).clamp(*OPEN_FILE_COUNTS.start(), *OPEN_FILE_COUNTS.end())
+}
+
 impl RocksOptions {
     pub(crate) fn validate_limits(&self) -> Result<(), StorageError> {
         let Self { memory_bytes, background_thread_count } = *self;
@@ -74,6 +89,10 @@ impl RocksOptions {
             )));
         }
         Ok(())
+    }
+
+    pub(crate) fn compute_level_sizes(&self, path: &Path) -> Result<LevelSizes, StorageError> {
+        Ok(LevelSizes::new(self.memory_bytes as u64, measure_disk_bytes(path)?))
     }
 
     /// Starts the flush and compaction threads from a thread with a raised nice value, which on Linux they inherit.
@@ -122,7 +141,7 @@ impl RocksOptions {
         options.set_compaction_readahead_size(512 << 10);
         // Gradual writeback keeps a flush or a compaction from delaying the log's syncs.
         options.set_bytes_per_sync(1 << 20);
-        options.set_max_open_files(MAX_OPEN_FILES);
+        options.set_max_open_files(get_max_open_file_count() as i32);
         options.set_table_cache_num_shard_bits(2);
         options.set_max_file_opening_threads(1);
         options.set_max_manifest_file_size(16 << 20);
@@ -135,11 +154,16 @@ impl RocksOptions {
     }
 
     /// Describes the column family of each table, and the default one, which holds the format version.
-    pub(crate) fn build_families(&self, cache: &Cache) -> Result<Vec<ColumnFamilyDescriptor>, StorageError> {
+    pub(crate) fn build_families(
+        &self,
+        path: &Path,
+        cache: &Cache,
+    ) -> Result<Vec<ColumnFamilyDescriptor>, StorageError> {
+        let sizes = self.compute_level_sizes(path)?;
         (Table::ALL.into_iter().map(|table| (get_family_name(table), table)))
             .chain([(DEFAULT_COLUMN_FAMILY_NAME, Table::Replica)])
             .map(|(name, table)| {
-                let mut options = self.build_table_options(table, cache)?;
+                let mut options = self.build_table_options(table, sizes, cache)?;
                 // `RocksStore::reserve_compaction_space` enables those of the tables.
                 options.set_disable_auto_compactions(name != DEFAULT_COLUMN_FAMILY_NAME);
                 Ok(ColumnFamilyDescriptor::new(name, options))
@@ -147,16 +171,20 @@ impl RocksOptions {
             .collect()
     }
 
-    fn build_table_options(&self, table: Table, cache: &Cache) -> Result<Options, StorageError> {
-        let memtable_bytes = MAX_MEMTABLE_BYTES.min(self.memory_bytes / 6);
-        let mut options = Options::default();
-        options.set_block_based_table_factory(&build_block_options(table, cache));
-        options.set_compression_type(DBCompressionType::None);
-        options.set_write_buffer_size(memtable_bytes);
+    fn build_table_options(
+        &self,
+        table: Table,
+        sizes: LevelSizes,
+        cache: &Cache,
+    ) -> Result<Options, StorageError> {
+        let mut options = build_file_options(table, cache)?;
+        options.set_write_buffer_size(sizes.memtable_bytes as usize);
         options.set_max_write_buffer_number(4);
         options.set_arena_block_size(256 << 10);
-        options.set_max_bytes_for_level_base(LEVEL_ZERO_FILE_COUNT as u64 * memtable_bytes as u64);
-        // Files grow with their level, so that `MAX_OPEN_FILES` covers a large store.
+        options.set_max_bytes_for_level_base(sizes.get_level_bytes());
+        options.set_max_compaction_bytes(sizes.get_max_input_bytes() / 2);
+        options.set_target_file_size_base(sizes.get_file_bytes());
+        // Files grow with their level, so that a large store has few.
         options.set_target_file_size_multiplier(2);
         // A write stall ends the epochs of the node's leaders, which costs more than slower reads do.
         options.set_level_zero_slowdown_writes_trigger(48);
@@ -167,20 +195,9 @@ impl RocksOptions {
             enable_blob_files(&mut options, cache);
             observe_written_rows(&mut options);
         }
-        match table {
-            Table::Replica | Table::Metadata | Table::Data => {
-                // Each compaction of level 0 rewrites the whole base level, because flushes span all keys.
-                options.set_level_zero_file_num_compaction_trigger(LEVEL_ZERO_FILE_COUNT);
-            }
-            Table::Requests | Table::History => {
-                options.set_compaction_style(DBCompactionStyle::Universal);
-                // Every read of the history's index seeks in each sorted run, and the index is small.
-                options.set_level_zero_file_num_compaction_trigger(if table == Table::History {
-                    6
-                } else {
-                    12
-                });
-            }
+        options.set_level_zero_file_num_compaction_trigger(sizes.get_trigger_count(table) as i32);
+        if matches!(table, Table::Requests | Table::History) {
+            options.set_compaction_style(DBCompactionStyle::Universal);
         }
         let settings = [
             // Each read after a range deletion sorts all range deletions of the memtable again.
@@ -188,10 +205,8 @@ impl RocksOptions {
             // Each insertion of a sorted batch resumes the skip list search at the shard's previous key. The
             // write option for this applies only to writers that insert concurrently.
             "memtable_insert_with_hint_prefix_extractor=fixed:4",
-            // A block that would cross a page boundary starts at it instead, if that wastes less than a sixth of a page.
-            // `block_align` always pads, which doubles the size of 2 KiB rows.
-            "block_based_table_factory={super_block_alignment_size=4096;\
-             super_block_alignment_space_overhead_ratio=6;block_size_deviation=16}",
+            // No file below level 0 spans two shards. So the files of a new replica overlap none, and enter the last level.
+            "sst_partitioner_factory={id=SstPartitionerFixedPrefixFactory;length=4}",
         ];
         options.get_options_from_string(settings.join(";")).map_err(convert_error)
     }
@@ -206,6 +221,18 @@ fn supports_direct_io(path: &Path) -> bool {
     // A failed open may have created the file. A file that remains is harmless.
     let _ = std::fs::remove_file(probe_path);
     is_supported
+}
+
+/// Returns the settings that determine the content of an uncompressed file of `table`.
+pub(crate) fn build_file_options(table: Table, cache: &Cache) -> Result<Options, StorageError> {
+    let mut options = Options::default();
+    options.set_block_based_table_factory(&build_block_options(table, cache));
+    options.set_compression_type(DBCompressionType::None);
+    // A block that would cross a page boundary starts at it instead, if that wastes less than a sixth of a page.
+    // `block_align` always pads, which doubles the size of 2 KiB rows.
+    let settings = "block_based_table_factory={super_block_alignment_size=4096;\
+                    super_block_alignment_space_overhead_ratio=6;block_size_deviation=16}";
+    options.get_options_from_string(settings).map_err(convert_error)
 }
 
 fn build_block_options(table: Table, cache: &Cache) -> BlockBasedOptions {

@@ -13,7 +13,6 @@ use crate::RocksStore;
 use crate::error::convert_error;
 use crate::garbage::{GarbageList, GarbageRange, estimate_cost_bytes, get_file_bounds, select_compaction};
 use crate::options::get_family_name;
-use crate::statistics::MAX_LEVELED_COMPACTION_BYTES;
 use crate::store::{build_write_options, get_family};
 
 /// The bytes that are rewritten, at most, to free one byte of a deleted range.
@@ -70,13 +69,15 @@ impl TableGarbage {
     }
 
     /// Ends a round, and returns the span to compact now with the size of its output. `files` are those of the table,
-    /// ordered by level. With its blob files, it has `size_bytes`. The output must fit in `max_copy_bytes`.
+    /// ordered by level. With its blob files, it has `size_bytes`. One step of a compaction reads at most `max_input_bytes`,
+    /// and its output must fit in `max_copy_bytes`.
     fn select_due_span(
         &mut self,
         table: Table,
         files: &[&LiveFile],
         size_bytes: u64,
         uncounted_garbage: Option<GarbageRange>,
+        max_input_bytes: u64,
         max_copy_bytes: u64,
     ) -> Option<(GarbageRange, u64)> {
         let mut tombstones = Vec::new();
@@ -86,10 +87,6 @@ impl TableGarbage {
         let ranges =
             [&self.deleted_ranges.0[..], &self.scanned_ranges.0, &tombstones, uncounted_garbage.as_slice()]
                 .concat();
-        let max_input_bytes = match table {
-            Table::Requests | Table::History => u64::MAX,
-            Table::Data | Table::Replica | Table::Metadata => MAX_LEVELED_COMPACTION_BYTES,
-        };
         let estimate_output_bytes = |span: &GarbageRange, input_bytes: u64| {
             let sum_benefits = |ranges: &[GarbageRange]| -> u64 {
                 let covered =
@@ -262,7 +259,8 @@ impl RocksStore {
             let files: Vec<_> =
                 all_files.iter().filter(|file| file.column_family_name == get_family_name(table)).collect();
             let size_bytes = self.get_file_bytes(table)?;
-            let max_copy_bytes = self.get_max_copy_bytes(table);
+            let (max_input_bytes, max_copy_bytes) =
+                (self.get_max_input_bytes(table)?, self.get_max_copy_bytes(table));
             let uncounted_garbage =
                 (table == Table::Data).then(|| self.find_uncounted_garbage(&files)).flatten();
             let span = self.reclamation.tables.lock()[table as usize].select_due_span(
@@ -270,6 +268,7 @@ impl RocksStore {
                 &files,
                 size_bytes,
                 uncounted_garbage,
+                max_input_bytes,
                 max_copy_bytes,
             );
             if let Some((span, output_bytes)) = span
@@ -308,7 +307,9 @@ mod tests {
         let (file, mut garbage) = (crate::garbage::tests::build_file(6, 0, 99, 100), TableGarbage::default());
         garbage.deleted_ranges.add_range(&[0], &[20], DELETED_RANGE_REWRITE_RATIO * (20 << 20));
         let is_compacted = [79, 79, 79, 80, 80].map(|max_copy_mib| {
-            garbage.select_due_span(Table::Data, &[&file], 100 << 20, None, max_copy_mib << 20).is_some()
+            garbage
+                .select_due_span(Table::Data, &[&file], 100 << 20, None, 100 << 20, max_copy_mib << 20)
+                .is_some()
         });
         assert_eq!(is_compacted, [false, false, false, false, true]);
     }

@@ -21,8 +21,9 @@ use crate::store::get_family;
 /// The number of tombstones and obsolete versions that one step of a `CachedOnly` scan may skip. It bounds
 /// the time for which the scan occupies an event loop.
 const MAX_CACHED_SKIP_COUNT: u64 = 4096;
-/// A forward scan reads ahead in blob files after values of this size, and a `Bulk` one from its start.
+/// A forward scan reads ahead after rows of this size. A `Bulk` one is long, unless it only tests for a row.
 const LONG_SCAN_BYTES: usize = 512 << 10;
+const LONG_BULK_SCAN_BYTES: usize = 16 << 10;
 /// A scan counts toward the hot rows once per block, and only in its first blocks.
 const SAMPLE_INTERVAL_BYTES: usize = 4 << 10;
 const MAX_SAMPLED_BYTES: usize = 128 << 10;
@@ -108,12 +109,7 @@ impl RocksSnapshot {
             }
         };
         let mut visited_bytes = 0;
-        let mut record_value = |value_bytes| {
-            visited_bytes += value_bytes;
-            let is_long = mode == ReadMode::Bulk || visited_bytes >= LONG_SCAN_BYTES;
-            IS_IN_LONG_SCAN.set(is_long && direction == Direction::Forward);
-        };
-        record_value(0);
+        let long_bytes = if mode == ReadMode::Bulk { LONG_BULK_SCAN_BYTES } else { LONG_SCAN_BYTES };
         let tombstone_count = count_passed_tombstones(|| {
             match direction {
                 Direction::Forward => iterator.seek(start),
@@ -124,7 +120,8 @@ impl RocksSnapshot {
                 if visitor(key, value).is_break() {
                     break;
                 }
-                record_value(value.len());
+                visited_bytes += key.len() + value.len();
+                IS_IN_LONG_SCAN.set(visited_bytes >= long_bytes && direction == Direction::Forward);
                 match direction {
                     Direction::Forward => iterator.next(),
                     Direction::Reverse => iterator.prev(),

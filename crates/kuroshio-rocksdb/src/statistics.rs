@@ -36,8 +36,6 @@ pub struct RocksStatistics {
     pub reclamation_count: u64,
 }
 
-/// RocksDB's default bound on the input of one leveled compaction.
-pub(crate) const MAX_LEVELED_COMPACTION_BYTES: u64 = 25 * (64 << 20);
 const LIVE_BLOB_FILE_SIZE: &str = "rocksdb.live-blob-file-size";
 
 impl RocksStore {
@@ -73,12 +71,21 @@ impl RocksStore {
         Ok(directory_bytes.saturating_sub(self.get_statistics()?.table_file_bytes.iter().sum()))
     }
 
-    /// Returns the most that an automatic compaction of `table` reads. A universal one can rewrite the whole table.
+    /// Returns a bound of the size of the files in level 0 beyond those that start its compaction, which reads them all.
+    pub(crate) fn measure_level_zero_backlog(&self, table: Table) -> Result<u64, StorageError> {
+        let file_count = self.get_property(table, properties::num_files_at_level(0))?;
+        Ok(file_count.saturating_sub(self.sizes.get_trigger_count(table)) * self.sizes.memtable_bytes)
+    }
+
+    /// Returns the most that an automatic compaction of `table` reads while level 0 has no backlog. A universal one can
+    /// rewrite the whole table.
     pub(crate) fn get_max_input_bytes(&self, table: Table) -> Result<u64, StorageError> {
         let size_bytes = self.get_property(table, properties::LIVE_SST_FILES_SIZE)?;
         Ok(match table {
             Table::Requests | Table::History => size_bytes,
-            Table::Data | Table::Replica | Table::Metadata => size_bytes.min(MAX_LEVELED_COMPACTION_BYTES),
+            Table::Data | Table::Replica | Table::Metadata => {
+                size_bytes.min(self.sizes.get_max_input_bytes())
+            }
         })
     }
 

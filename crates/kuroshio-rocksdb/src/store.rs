@@ -3,29 +3,34 @@
 mod compaction_space;
 mod filter_layout;
 mod format_version;
+mod ingestion;
 mod unverified;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kuroshio_admission::DiskBudget;
 use kuroshio_storage::{
-    BaseStore, FlushHook, GapIndex, StateStore, StorageError, StoreSnapshot, Table, WriteBatch,
+    BaseStore, FlushHook, GapIndex, SortedRun, StateStore, StorageError, StoreSnapshot, Table, WriteBatch,
     WriteOperation, create_directory,
 };
 use parking_lot::Mutex;
 use rocksdb::{
     Cache, ColumnFamily, DB, DEFAULT_COLUMN_FAMILY_NAME, FlushOptions, ReadOptions, ReadTier, WriteOptions,
+    properties,
 };
 
 use self::compaction_space::CompactionState;
 use self::filter_layout::FilterLayout;
+use self::ingestion::{FileRun, remove_unfinished_files};
 use crate::RocksOptions;
 use crate::error::convert_error;
 use crate::file_format::check_directory;
 use crate::flush_listener::FlushListener;
+use crate::level_sizes::LevelSizes;
 use crate::manifest::recover_manifest;
 use crate::options::get_family_name;
 use crate::reclamation::{PENDING_DELETIONS_KEY, Reclamation};
@@ -60,6 +65,11 @@ pub struct RocksStore {
     compaction_states: Mutex<[CompactionState; Table::ALL.len()]>,
     filter_layout: Mutex<FilterLayout>,
     pub(crate) pacers: Arc<StorePacers>,
+    pub(crate) sizes: LevelSizes,
+    is_compressed: AtomicBool,
+    cache: Cache,
+    /// The number of files that sorted runs have begun.
+    run_file_count: AtomicU64,
 }
 
 impl RocksStore {
@@ -84,14 +94,17 @@ impl RocksStore {
         }
         options.start_background_threads()?;
         let cache = Cache::new_hyper_clock_cache(options.memory_bytes, 0);
-        let (mut database_options, families) =
-            (options.build_database_options(path.as_ref(), &cache)?, options.build_families(&cache)?);
+        let (mut database_options, families) = (
+            options.build_database_options(path.as_ref(), &cache)?,
+            options.build_families(path.as_ref(), &cache)?,
+        );
         // RocksDB takes an inaccessible `CURRENT` for a missing one.
         database_options.create_if_missing(!has_database);
         let flush_listener = Arc::new(FlushListener::default());
         flush_listener.clone().register_listener(&mut database_options);
         let pacers = Arc::new(StorePacers::default());
         pacers.clone().register_limiter(&mut database_options);
+        let sizes = options.compute_level_sizes(path.as_ref())?;
         let database = DB::open_cf_descriptors(&database_options, path, families).map_err(convert_error)?;
         let store = Self {
             database: Arc::new(database),
@@ -104,12 +117,28 @@ impl RocksStore {
             budget,
             filter_layout: Mutex::new(FilterLayout::new(options.memory_bytes)),
             pacers,
+            sizes,
+            is_compressed: AtomicBool::new(false),
+            cache,
+            run_file_count: AtomicU64::new(0),
         };
         store.check_format_version()?;
+        remove_unfinished_files(store.database.path())?;
         store.load_pending_deletions()?;
         store.reserve_compaction_space()?;
         store.update_filter_layout()?;
         Ok(store)
+    }
+
+    /// Makes a completed write visible to later snapshots.
+    fn complete_write(&self, start_time: Instant) {
+        let mut progress = self.progress.lock();
+        progress.write_count += 1;
+        progress.write_time += start_time.elapsed();
+        // Releasing a snapshot takes RocksDB's mutex, so it happens after the lock is released.
+        let stale_snapshot = progress.snapshot.take();
+        drop(progress);
+        drop(stale_snapshot);
     }
 }
 
@@ -143,16 +172,22 @@ impl StateStore for RocksStore {
 
     fn has_write_backlog(&self) -> Result<bool, StorageError> {
         for table in [Table::Data, Table::Requests] {
-            // A table stalls at 48 files in level 0, or at 3 memtables that wait for a flush.
-            for (name, limit) in [("rocksdb.num-files-at-level0", 36), ("rocksdb.num-immutable-mem-table", 2)]
+            // A table stalls at 3 memtables that wait for a flush. While its compactions are enabled, it also stalls at 48 files
+            // in level 0, and at 64 GiB of pending compactions.
+            let is_compacted = || self.compaction_states.lock()[table as usize].is_enabled;
+            if self.get_property(table, properties::NUM_IMMUTABLE_MEM_TABLE)? >= 2
+                || ((self.get_property(table, properties::num_files_at_level(0))? >= 36
+                    || self.get_property(table, properties::ESTIMATE_PENDING_COMPACTION_BYTES)? >= 48 << 30)
+                    && is_compacted())
             {
-                let value = self.database.property_value_cf(get_family(&self.database, table), name);
-                if value.map_err(convert_error)?.and_then(|text| text.parse::<u64>().ok()) >= Some(limit) {
-                    return Ok(true);
-                }
+                return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    fn begin_sorted_run(self: Arc<Self>) -> Box<dyn SortedRun> {
+        Box::new(FileRun::new(self))
     }
 
     fn write_batch(&self, batch: &WriteBatch) -> Result<(), StorageError> {
@@ -190,13 +225,7 @@ impl StateStore for RocksStore {
         if let Some(mut sequence) = deletion_sequence {
             *sequence = self.database.latest_sequence_number();
         }
-        let mut progress = self.progress.lock();
-        progress.write_count += 1;
-        progress.write_time += start_time.elapsed();
-        // Releasing a snapshot takes RocksDB's mutex, so it happens after the lock is released.
-        let stale_snapshot = progress.snapshot.take();
-        drop(progress);
-        drop(stale_snapshot);
+        self.complete_write(start_time);
         Ok(())
     }
 

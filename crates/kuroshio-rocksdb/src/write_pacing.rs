@@ -8,10 +8,9 @@ use librocksdb_sys::rocksdb_options_t;
 use rocksdb::{AsRawPtr, Options, properties};
 
 use crate::RocksStore;
-use crate::options::LEVEL_ZERO_FILE_COUNT;
 
-/// Level 0 has this many files shortly after its compaction has begun. Writes are delayed at 48.
-const EXPECTED_LEVEL_ZERO_FILE_COUNT: u64 = LEVEL_ZERO_FILE_COUNT as u64 + 3;
+/// Level 0 has this many further files shortly after its compaction has begun. Writes are delayed at 48.
+const EXPECTED_EXCESS_FILE_COUNT: u64 = 3;
 const FILES_PER_BACKLOG_LEVEL: u64 = 3;
 /// RocksDB delays writes at 64 GiB.
 const PENDING_BYTES_PER_BACKLOG_LEVEL: u64 = 8 << 30;
@@ -71,10 +70,12 @@ impl RocksStore {
         for table in Table::ALL {
             memtable_count =
                 self.get_property(table, properties::NUM_IMMUTABLE_MEM_TABLE)?.max(memtable_count);
-            file_count = self.get_property(table, &level_zero_property)?.max(file_count);
+            let trigger_count = self.sizes.get_trigger_count(table);
+            file_count =
+                self.get_property(table, &level_zero_property)?.saturating_sub(trigger_count).max(file_count);
         }
         let pending_bytes = self.get_property(Table::Data, properties::ESTIMATE_PENDING_COMPACTION_BYTES)?;
-        let compaction_level = file_count.saturating_sub(EXPECTED_LEVEL_ZERO_FILE_COUNT)
+        let compaction_level = file_count.saturating_sub(EXPECTED_EXCESS_FILE_COUNT)
             / FILES_PER_BACKLOG_LEVEL
             + pending_bytes / PENDING_BYTES_PER_BACKLOG_LEVEL;
         // A second immutable memtable fills the memtables' share of the memory, and a third delays writes.

@@ -30,7 +30,7 @@ struct Fixture {
 }
 
 fn build_key(index: u32) -> Vec<u8> {
-    index.to_be_bytes().into()
+    [[0; 4], index.to_be_bytes()].concat()
 }
 
 fn scan_rows(snapshot: &dyn StoreSnapshot, direction: Direction, mode: ReadMode) -> Result<Rows, ReadError> {

@@ -169,9 +169,9 @@ fn missing_file_is_reported_as_corruption() {
 #[test]
 fn unknown_format_version_is_refused() {
     let directory = tempfile::tempdir().unwrap();
-    rocksdb::DB::open_default(directory.path()).unwrap().put("format_version", "3").unwrap();
+    rocksdb::DB::open_default(directory.path()).unwrap().put("format_version", "4").unwrap();
     let expected =
-        StorageError::UnsupportedFormat("the state store has format version 3, expected 1 or 2".into());
+        StorageError::UnsupportedFormat("the state store has format version 4, expected 1 to 3".into());
     assert_eq!(RocksStore::open(directory.path(), OPTIONS).err(), Some(expected));
 }
 

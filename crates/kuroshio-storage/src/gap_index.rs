@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::ops::Range;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::{Direction, Table, WriteBatch, WriteOperation};
 
@@ -97,6 +97,22 @@ impl GapIndex {
         self.0.lock().finish_write(write_number, *result.as_ref().unwrap_or(&0));
         result.map(drop)
     }
+
+    /// Like [`Self::track_write`], for rows anywhere from `first_key` through `last_key`. The version must be new.
+    pub fn track_ingestion<E>(
+        &self,
+        first_key: &[u8],
+        last_key: &[u8],
+        ingest_rows: impl FnOnce() -> Result<u64, E>,
+    ) -> Result<(), E> {
+        let mut gaps = self.0.lock();
+        gaps.ingestion_count += 1;
+        gaps.cut_range(first_key, &build_successor(last_key));
+        let result = MutexGuard::unlocked(&mut gaps, ingest_rows);
+        gaps.ingestion_count -= 1;
+        gaps.min_version = gaps.min_version.max(result?);
+        Ok(())
+    }
 }
 
 #[derive(Debug, Default)]
@@ -110,6 +126,8 @@ pub(crate) struct Gaps {
     write_bytes: usize,
     write_count: u64,
     min_version: u64,
+    /// The running ingestions, during which no gap is added.
+    ingestion_count: usize,
 }
 
 impl Gaps {
@@ -148,7 +166,7 @@ impl Gaps {
 
     /// Records that `range` has no live row in `valid_from`.
     pub fn add_gap(&mut self, range: &OwnedRange, valid_from: ScanState) {
-        if range.is_empty() || valid_from.version < self.min_version {
+        if range.is_empty() || valid_from.version < self.min_version || self.ingestion_count > 0 {
             return;
         }
         self.use_count += 1;
@@ -289,6 +307,20 @@ mod tests {
             index.0.lock().add_gap(&(vec![0]..vec![9]), ScanState::default());
             assert_eq!([4, 5, 6].map(|key| is_in_gap(&index, &[key])), [true, false, true]);
         });
+    }
+
+    #[test]
+    fn no_scan_before_the_end_of_an_ingestion_hides_its_rows() {
+        let index = GapIndex::default();
+        let add_gap = || index.0.lock().add_gap(&(vec![0]..vec![9]), ScanState { version: 1, time_ms: 0 });
+        add_gap();
+        let ingest_rows = || {
+            add_gap();
+            Ok::<_, ()>(2)
+        };
+        index.track_ingestion(&[3], &[5], ingest_rows).unwrap();
+        add_gap();
+        assert_eq!([2, 3, 5, 6].map(|key| is_in_gap(&index, &[key])), [true, false, false, true]);
     }
 
     #[test]

@@ -14,7 +14,8 @@ use rand::{Rng, SeedableRng};
 
 use crate::{
     BaseStore, Direction, FlushHook, GapIndex, LiveScan, LiveScanner, ReadError, ReadMode, ScanEnd,
-    ScanLimits, ScanVisitor, StateStore, StorageError, StoreSnapshot, Table, WriteBatch, WriteOperation,
+    ScanLimits, ScanVisitor, SortedRun, StateStore, StorageError, StoreSnapshot, Table, WriteBatch,
+    WriteOperation,
 };
 
 /// The content of a [`MemoryStore`] at one moment. Cloning it takes constant time.
@@ -206,6 +207,37 @@ impl MemoryStore {
     }
 }
 
+/// Ingests its rows after random ones, so that they are durable before earlier writes. It writes the last ones as a batch.
+struct MemoryRun {
+    store: Arc<MemoryStore>,
+    rows: WriteBatch,
+    last_key: Vec<u8>,
+}
+
+impl SortedRun for MemoryRun {
+    fn add_row(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
+        const MEAN_FILE_ROW_COUNT: u32 = 8;
+        assert!(*key > *self.last_key, "key {key:?} does not follow last_key {:?}", self.last_key);
+        key.clone_into(&mut self.last_key);
+        self.rows.put_key(Table::Data, key, value);
+        if !self.store.faults.lock().random.random_ratio(1, MEAN_FILE_ROW_COUNT) {
+            return Ok(());
+        }
+        let rows = std::mem::take(&mut self.rows);
+        self.store.write_batch(&rows)?;
+        let Versions { flushed, sampled, .. } = &mut *self.store.versions.lock();
+        for (table, operation) in rows.iter_operations() {
+            flushed.apply_operation(table, operation);
+            sampled.apply_operation(table, operation);
+        }
+        Ok(())
+    }
+
+    fn finish_run(self: Box<Self>) -> Result<(), StorageError> {
+        self.store.write_batch(&self.rows)
+    }
+}
+
 impl BaseStore for MemoryStore {
     fn set_flush_hook(&self, hook: FlushHook) {
         assert!(self.flush_hook.set(hook).is_ok(), "the store already has a flush hook");
@@ -247,6 +279,10 @@ impl StateStore for MemoryStore {
             versions.sampled = previous.unwrap_or_else(|| versions.current.clone());
         }
         Ok(())
+    }
+
+    fn begin_sorted_run(self: Arc<Self>) -> Box<dyn SortedRun> {
+        Box::new(MemoryRun { store: self, rows: WriteBatch::default(), last_key: Vec::new() })
     }
 
     fn flush_writes(&self) -> Result<(), StorageError> {

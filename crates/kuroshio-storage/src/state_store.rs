@@ -254,6 +254,19 @@ pub trait StoreSnapshot: Send + Sync {
     -> Result<ScanEnd, ReadError>;
 }
 
+/// Writes rows of [`Table::Data`] in ascending order, at a fraction of the cost of batches.
+///
+/// The rows bypass the order of the writes: any of them may become visible and durable at any time, even if the run is
+/// dropped, and even in an earlier snapshot that no range deletion of their keys has followed. So their range must serve no
+/// reader, get no other write, and have no unflushed one. Both methods may block.
+pub trait SortedRun: Send {
+    /// Sets `key`, which exceeds the previous one, to `value`.
+    fn add_row(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError>;
+
+    /// Completes the write of all rows. They are durable after the next flush.
+    fn finish_run(self: Box<Self>) -> Result<(), StorageError>;
+}
+
 /// The ordered store of one node.
 pub trait StateStore: Send + Sync {
     /// Returns a view that includes every completed write. It never blocks on the disk.
@@ -276,6 +289,9 @@ pub trait StateStore: Send + Sync {
     fn write_owned_batch(&self, batch: WriteBatch) -> Result<(), StorageError> {
         self.write_batch(&batch)
     }
+
+    /// Returns an empty run. It performs no I/O.
+    fn begin_sorted_run(self: Arc<Self>) -> Box<dyn SortedRun>;
 
     /// Makes every completed write durable. It blocks.
     fn flush_writes(&self) -> Result<(), StorageError>;

@@ -1,6 +1,6 @@
 //! Installs a snapshot. The follower writes in place:
 //!
-//! 1. The first write deletes the shard's tables and marks the store `Installing`.
+//! 1. The first write deletes the shard's tables and marks the store `Installing`. It is flushed before any row is ingested.
 //! 2. The last write records the applied position, and is flushed.
 //! 3. The log is reset to that position.
 //!
@@ -13,7 +13,8 @@
 //! The view of a source retains the deleted data of its whole node. A follower that cannot write therefore answers no
 //! offer, so that the sources abandon the transfer. If it lacks disk space, it then deletes its partial copy.
 
-use bytes::Bytes;
+use std::sync::{Arc, Mutex};
+
 use kuroshio_admission::{DiskPriority, SpaceKind};
 use kuroshio_proto::NodeId;
 use kuroshio_storage::WriteBatch;
@@ -22,10 +23,11 @@ use crate::Replica;
 use crate::entry_log::TermBoundary;
 use crate::job::{Completion, JobKind};
 use crate::membership::{Address, ReplicaId};
-use crate::message::{Body, InstallState, SnapshotMessage, SnapshotOffer, SnapshotReply};
-use crate::records::{self, AppliedState, StoreState};
-use crate::snapshot::{ABANDON_TIMEOUT_US, TransferId, WINDOW_CHUNK_COUNT, iter_chunk_items};
+use crate::message::{Body, Chunk, InstallState, SnapshotMessage, SnapshotOffer, SnapshotReply};
+use crate::records::{self, AppliedState};
+use crate::snapshot::{ABANDON_TIMEOUT_US, TransferId, WINDOW_CHUNK_COUNT};
 use crate::snapshot_download::Download;
+use crate::snapshot_writer::SnapshotWriter;
 use crate::term_gaps::read_term_gaps;
 
 /// The election timeouts without a chunk after which another source gets the requests of a source.
@@ -41,8 +43,10 @@ pub(super) struct IncomingSnapshot {
     download: Download,
     /// The time from which the leader is asked for another transfer, unless a source is heard before.
     abandon_us: u64,
-    /// The items that no job has taken yet.
-    received_chunks: Vec<Bytes>,
+    /// The chunks that no job has taken yet.
+    received_chunks: Vec<Chunk>,
+    /// Only jobs lock it.
+    writer: Arc<Mutex<SnapshotWriter>>,
     /// The size of the chunks that were passed to a job, once there has been one.
     submitted_bytes: Option<u64>,
     /// The largest size of the log after the snapshot that a source has reported.
@@ -146,7 +150,7 @@ impl Replica {
                 context.record_chunk_size(chunk.items.len());
                 if incoming.download.accept_chunk(sender, &chunk, context.clock.time_us) {
                     context.metrics.received_snapshot_bytes += chunk.items.len() as u64;
-                    incoming.received_chunks.push(chunk.items);
+                    incoming.received_chunks.push(chunk);
                 }
             }
         }
@@ -164,7 +168,15 @@ impl Replica {
         self.apply = Default::default();
         self.flush.begin_install();
         self.install_backoff.begin_attempt(&self.context);
+        if let Some(IncomingSnapshot { writer, .. }) = self.incoming_snapshot.take() {
+            self.context.outbox.start_job(JobKind::Discard, move || {
+                drop(writer);
+                Ok(Completion::Discarded)
+            });
+        }
+        let writer = SnapshotWriter::new(self.context.store.handle.clone(), self.context.config.shard);
         self.incoming_snapshot = Some(IncomingSnapshot {
+            writer: Arc::new(Mutex::new(writer)),
             transfer,
             applied,
             download: Download::new(),
@@ -208,6 +220,7 @@ impl Replica {
         let budget = self.context.config.disk_budget.clone();
         self.context.store.write_started_us = Some(time_us);
         self.context.outbox.start_job(JobKind::Snapshot, move || {
+            drop(incoming.writer);
             let mut batch = WriteBatch::default();
             records::delete_replicated_tables(&mut batch, shard);
             store.write_batch(&batch)?;
@@ -249,7 +262,7 @@ impl Replica {
         if incoming.received_chunks.is_empty() || self.context.store.write_started_us.is_some() {
             return;
         }
-        let size_bytes: u64 = incoming.received_chunks.iter().map(|items| items.len() as u64).sum();
+        let size_bytes: u64 = incoming.received_chunks.iter().map(|chunk| chunk.items.len() as u64).sum();
         let (priority, time_us) = (incoming.get_priority(self.context.raft.id), self.context.clock.time_us);
         let reservation = self.context.config.disk_budget.try_reserve(
             SpaceKind::Data,
@@ -270,31 +283,12 @@ impl Replica {
         self.context.store.write_started_us = Some(time_us);
         let installed = (incoming.download.is_complete() && !is_paused).then(|| incoming.applied.clone());
         let (shard, store) = (self.context.config.shard, self.context.store.handle.clone());
+        let writer = incoming.writer.clone();
         self.context.outbox.start_job(JobKind::Snapshot, move || {
-            let mut batch = WriteBatch::default();
-            batch.reserve_capacity(0, chunks.iter().map(|items| items.len() * 9 / 8).sum());
-            if is_first {
-                records::delete_replicated_tables(&mut batch, shard);
-            }
-            let prefix = records::get_key_prefix(shard);
-            let mut full_key = prefix.to_vec();
-            for (table, key, value) in chunks.iter().flat_map(|items| iter_chunk_items(items)).flatten() {
-                full_key.truncate(prefix.len());
-                full_key.extend_from_slice(key);
-                batch.put_key(table, &full_key, value);
-            }
-            records::put_store_state(
-                &mut batch,
-                shard,
-                &installed.clone().map_or(StoreState::Installing, StoreState::Applied),
-            );
-            store.write_batch(&batch)?;
+            writer.lock().expect("a panic ends the process").write_chunks(&chunks, installed.clone())?;
             drop(reservation);
             let installed = match installed {
-                Some(applied) => {
-                    store.flush_writes()?;
-                    Some((applied, read_term_gaps(&*store.take_snapshot(), shard)?))
-                }
+                Some(applied) => Some((applied, read_term_gaps(&*store.take_snapshot(), shard)?)),
                 None => None,
             };
             Ok(Completion::ChunksWritten { installed, has_backlog: store.has_write_backlog()? })

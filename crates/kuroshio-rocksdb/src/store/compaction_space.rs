@@ -14,7 +14,7 @@ use crate::error::convert_error;
 /// The automatic compactions of one table.
 pub(super) struct CompactionState {
     /// The latest requested value. RocksDB applies an option before it writes the file of options.
-    is_enabled: bool,
+    pub is_enabled: bool,
     /// Whether that request has failed. It is retried once the disk has space for the file.
     needs_retry: bool,
     reservation: DiskReservation,
@@ -41,7 +41,11 @@ impl RocksStore {
                 state.reservation.get_total_credit().permits_write(DiskPriority::Compaction, input_bytes)
                     && !(is_upgrading && MIGRATED_TABLES.contains(&table));
             if is_enabled {
-                state.reservation.set_size(input_bytes);
+                // A backlog only grows without compactions, so it disables none. One that fills the disk is abandoned.
+                let table_bytes = self.get_property(table, properties::LIVE_SST_FILES_SIZE)?;
+                state
+                    .reservation
+                    .set_size(table_bytes.min(input_bytes + self.measure_level_zero_backlog(table)?));
             }
             if state.is_enabled != is_enabled || (state.needs_retry && !self.budget.is_full()) {
                 let option = ("disable_auto_compactions", if is_enabled { "false" } else { "true" });

@@ -1,14 +1,19 @@
 //! The format version of the store, and the upgrade from the previous one.
 
+use std::sync::atomic::Ordering;
+
 use kuroshio_storage::{StorageError, Table, measure_free_bytes};
-use rocksdb::DB;
+use rocksdb::{DB, ErrorKind};
 
 use super::{RocksStore, build_write_options, get_family};
 use crate::error::convert_error;
+use crate::options::COMPRESSION_SETTINGS;
 
 /// The key, in the default column family, of the version of the layout of all tables.
 const FORMAT_VERSION_KEY: &str = "format_version";
 const FORMAT_VERSION: &str = "2";
+/// The version that may also have compressed files.
+const COMPRESSED_VERSION: &str = "3";
 /// The version whose tables held the history itself. Opening upgrades it, so that its programs then refuse the store.
 const UNSEGMENTED_VERSION: &str = "1";
 /// This key of the default column family exists from an upgrade until the migrated records have left the table files.
@@ -21,11 +26,12 @@ const MIGRATION_MARGIN_BYTES: u64 = 16 << 20;
 /// Returns `None` for a new store, and fails for an unknown version.
 pub(super) fn read_format_version(database: &DB) -> Result<Option<&'static str>, StorageError> {
     let Some(version) = database.get(FORMAT_VERSION_KEY).map_err(convert_error)? else { return Ok(None) };
-    let known_version =
-        [UNSEGMENTED_VERSION, FORMAT_VERSION].into_iter().find(|text| text.as_bytes() == version);
+    let known_version = [UNSEGMENTED_VERSION, FORMAT_VERSION, COMPRESSED_VERSION]
+        .into_iter()
+        .find(|text| text.as_bytes() == version);
     known_version.map(Some).ok_or_else(|| {
         StorageError::UnsupportedFormat(format!(
-            "the state store has format version {}, expected {UNSEGMENTED_VERSION} or {FORMAT_VERSION}",
+            "the state store has format version {}, expected {UNSEGMENTED_VERSION} to {COMPRESSED_VERSION}",
             version.escape_ascii()
         ))
     })
@@ -38,6 +44,7 @@ impl RocksStore {
         match read_format_version(&self.database)? {
             None => {}
             Some(FORMAT_VERSION) => return Ok(()),
+            Some(COMPRESSED_VERSION) => return self.apply_compression_settings(),
             Some(_) => {
                 self.require_migration_space()?;
                 batch.put(PENDING_COMPACTION_KEY, [])
@@ -45,6 +52,28 @@ impl RocksStore {
         }
         batch.put(FORMAT_VERSION_KEY, FORMAT_VERSION);
         self.write_default_family(batch)
+    }
+
+    /// Compresses the files that the store writes from now on, also after a restart. Earlier programs then refuse the store.
+    /// It blocks.
+    pub fn enable_compression(&self) -> Result<(), StorageError> {
+        if self.is_compressed.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        let mut batch = rocksdb::WriteBatch::default();
+        batch.put(FORMAT_VERSION_KEY, COMPRESSED_VERSION);
+        self.write_default_family(batch)?;
+        self.apply_compression_settings()
+    }
+
+    fn apply_compression_settings(&self) -> Result<(), StorageError> {
+        self.is_compressed.store(true, Ordering::Relaxed);
+        let result =
+            self.database.set_options_cf(get_family(&self.database, Table::Data), &COMPRESSION_SETTINGS);
+        // RocksDB applies the settings before it writes the file of options, which may not fit and is never read.
+        result.or_else(
+            |error| if error.kind() == ErrorKind::IOError { Ok(()) } else { Err(convert_error(error)) },
+        )
     }
 
     /// Fails while the earlier program can still open the store.

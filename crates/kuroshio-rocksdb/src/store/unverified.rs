@@ -36,7 +36,7 @@ impl RocksStore {
         let database_options = options.build_database_options(path, &cache)?;
         // A crash during the creation of the store leaves only some of its column families.
         let names = DB::list_cf(&database_options, path).map_err(convert_error)?;
-        let mut families = options.build_families(&cache)?;
+        let mut families = options.build_families(path, &cache)?;
         families.retain(|family| names.iter().any(|name| name == family.name()));
         let database = DB::open_cf_descriptors_read_only(&database_options, path, families, false)
             .map_err(convert_error)?;

@@ -29,10 +29,16 @@ pub fn sync_directory(path: &Path) -> io::Result<()> {
 
 /// Returns the bytes that an unprivileged process can still write to the disk of `path`.
 pub fn measure_free_bytes(path: &Path) -> Result<u64, StorageError> {
-    let space = rustix::fs::statvfs(path)
-        .map_err(io::Error::from)
-        .map_err(describe_error("measure the free space of", path))?;
-    Ok(space.f_bavail.saturating_mul(space.f_frsize))
+    read_disk_statistics(path).map(|space| space.f_bavail.saturating_mul(space.f_frsize))
+}
+
+/// Returns the capacity of the disk of `path`.
+pub fn measure_disk_bytes(path: &Path) -> Result<u64, StorageError> {
+    read_disk_statistics(path).map(|space| space.f_blocks.saturating_mul(space.f_frsize))
+}
+
+fn read_disk_statistics(path: &Path) -> Result<rustix::fs::StatVfs, StorageError> {
+    rustix::fs::statvfs(path).map_err(io::Error::from).map_err(describe_error("measure the space of", path))
 }
 
 /// Durably creates the directory `path` and its missing ancestors.

@@ -40,8 +40,8 @@ use self::snapshot::SegmentedSnapshot;
 pub use self::statistics::HistoryStatistics;
 use self::tail::{Run, Tail, TailState};
 use crate::{
-    BaseStore, StateStore, StorageError, StoreSnapshot, Table, TimeDecoder, WriteBatch, WriteOperation,
-    WritePacer,
+    BaseStore, SortedRun, StateStore, StorageError, StoreSnapshot, Table, TimeDecoder, WriteBatch,
+    WriteOperation, WritePacer,
 };
 
 /// The configuration of a [`SegmentedStore`].
@@ -258,6 +258,10 @@ impl StateStore for SegmentedStore {
         let (runs, base_batch) = self.split_batch(&batch)?;
         drop(batch);
         self.write_runs(runs, base_batch)
+    }
+
+    fn begin_sorted_run(self: Arc<Self>) -> Box<dyn SortedRun> {
+        self.base.clone().begin_sorted_run()
     }
 
     fn flush_writes(&self) -> Result<(), StorageError> {

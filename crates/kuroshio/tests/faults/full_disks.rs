@@ -176,11 +176,13 @@ async fn mount_disk(cluster: &mut TestCluster, name: &str) -> SmallFileSystem {
     disk
 }
 
-/// Commits one bundle of 960 kB for each of `indexes`.
+/// Commits one bundle of 960 incompressible kB for each of `indexes`.
 async fn write_bundles(database: &Database, indexes: Range<u32>) {
     for bundle_index in indexes {
         let set_value = |bundle: BundleBuilder, index: u32| {
-            bundle.set_value(key!["blob", bundle_index, index], Value::Bytes(vec![7; 60_000].into()))
+            let mut bytes = vec![0; 60_000];
+            rand::fill(&mut bytes[..]);
+            bundle.set_value(key!["blob", bundle_index, index], bytes)
         };
         expect_commit(database.commit((0..16).fold(BundleBuilder::new(), set_value)).await);
     }

@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use kuroshio_core::NodeOutput;
 use kuroshio_storage::{
-    Direction, LiveScan, ReadError, ReadMode, ScanEnd, ScanVisitor, StateStore, StorageError, StoreSnapshot,
-    SummaryVisitor, Table, TimeDecoder, WriteBatch,
+    Direction, LiveScan, ReadError, ReadMode, ScanEnd, ScanVisitor, SortedRun, StateStore, StorageError,
+    StoreSnapshot, SummaryVisitor, Table, TimeDecoder, WriteBatch,
 };
 
 /// A unit of work.
@@ -113,12 +113,32 @@ impl StateStore for Metered<dyn StateStore> {
         self.inner.write_batch(batch)
     }
 
+    fn begin_sorted_run(self: Arc<Self>) -> Box<dyn SortedRun> {
+        Box::new(MeteredRun { inner: self.inner.clone().begin_sorted_run(), meter: self.meter.clone() })
+    }
+
     fn flush_writes(&self) -> Result<(), StorageError> {
         self.inner.flush_writes()
     }
 
     fn get_durable_value(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
         self.inner.get_durable_value(table, key)
+    }
+}
+
+struct MeteredRun {
+    inner: Box<dyn SortedRun>,
+    meter: WorkMeter,
+}
+
+impl SortedRun for MeteredRun {
+    fn add_row(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
+        self.meter.record_item(Work::Row, key.len() + value.len());
+        self.inner.add_row(key, value)
+    }
+
+    fn finish_run(self: Box<Self>) -> Result<(), StorageError> {
+        self.inner.finish_run()
     }
 }
 
