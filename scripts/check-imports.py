@@ -17,7 +17,7 @@ PREFIX = "kuroshio-"
 def read_permitted_imports() -> dict[str, set[str]]:
     """Returns the crates of each row's first column, with those of its last column and `proto`."""
     table = TABLE_PATH.read_text().partition("| In `crates/` |")[2].partition("\n\n")[0]
-    permitted_imports = {}
+    permitted_imports: dict[str, set[str]] = {}
     for row in table.splitlines()[2:]:
         first_cell, *_, last_cell = row.strip("|").split("|")
         earlier_crates = set(permitted_imports) if last_cell.strip() == "All above" else set()

@@ -133,8 +133,7 @@ def main() -> None:
                 command = [arguments.new_program, "node", "--config", config_path]
                 with run_process(command, cluster.directory / "node.log") as node:
                     delay_s *= random.uniform(1, 1.3)
-                    kill_time_s = time.monotonic() + delay_s
-                    node.wait_until(lambda kill_time_s=kill_time_s: time.monotonic() > kill_time_s)
+                    node.wait_for_time(time.monotonic() + delay_s)
                     node.process.kill()
                 log = node.log_path.read_text()
                 assert "corrupt" not in log, log

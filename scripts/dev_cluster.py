@@ -84,13 +84,21 @@ def send_request(
         raise OSError(f"{url} returned status {error.code}: {error.read().decode()}") from None
 
 
-def read_metrics(node_url: str, token: str, authority_pem: str | None = None) -> dict[str, float]:
-    """Returns the sum of the samples of each metric, without the `kuroshio_` prefix. A missing metric is 0."""
-    sums: dict[str, float] = collections.defaultdict(float)
-    for line in send_request(f"{node_url}/metrics", token, authority_pem=authority_pem).splitlines():
+def parse_metrics(text: str) -> dict[str, dict[str, float]]:
+    """Returns the samples of each metric, without the `kuroshio_` prefix, by their labels. A missing metric has none."""
+    metrics: dict[str, dict[str, float]] = collections.defaultdict(dict)
+    for line in text.splitlines():
         if not line.startswith("#"):
-            sums[line.split("{")[0].split()[0].removeprefix("kuroshio_")] += float(line.split()[-1])
-    return sums
+            series, value = line.removeprefix("kuroshio_").rsplit(maxsplit=1)
+            name, _, labels = series.partition("{")
+            metrics[name][labels] = float(value)
+    return metrics
+
+
+def read_metrics(node_url: str, token: str) -> dict[str, float]:
+    """Returns the sum of the samples of each metric. A missing metric is 0."""
+    metrics = parse_metrics(send_request(f"{node_url}/metrics", token))
+    return collections.defaultdict(float, {name: sum(samples.values()) for name, samples in metrics.items()})
 
 
 @dataclass(frozen=True)
@@ -104,6 +112,9 @@ class LoggedProcess:
             if (exit_code := self.process.poll()) is not None and not is_done():
                 sys.exit(f"{self.log_path.stem} ended with exit code {exit_code}:\n{self.log_path.read_text()[-1000:]}")
             time.sleep(0.05)
+
+    def wait_for_time(self, monotonic_time_s: float) -> None:
+        self.wait_until(lambda: time.monotonic() >= monotonic_time_s)
 
 
 class Bench(LoggedProcess):

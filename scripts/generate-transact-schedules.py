@@ -91,7 +91,7 @@ def generate_call(generator: random.Random, theme: str) -> list[Step]:
     """Returns steps of any kind, most of which suit `theme`."""
     key, write = ["slot", generator.choice(SLOTS)], generate_write(generator)
     increment = ["increment", "slot", 0]
-    calls = {
+    calls: dict[str, list[list[list[Any]]]] = {
         "lists": [
             [["list", 1, False], ["list", 1, True], ["return_if_found"], ["set", *key, 1]],
             [["list", 9, False], write, ["list", 2, True]],

@@ -21,9 +21,9 @@ if [ "$(cat "$tools_directory/packages.txt" 2>/dev/null)" != "$packages" ]; then
     echo "$packages" >"$tools_directory/packages.txt"
 fi
 
-# Moto is the S3-compatible server of the backup tests, and Ruff is the Python linter.
+# Moto is the S3-compatible server of the backup tests, Ruff is the Python linter, and mypy checks the types of the scripts.
 python_directory="$tools_directory/python"
-python_packages="moto[s3]==5.2.7 flask==3.1.3 flask-cors==6.1.0 ruff==0.17.8"
+python_packages="moto[s3]==5.2.7 flask==3.1.3 flask-cors==6.1.0 mypy==2.4.1 ruff==0.17.8"
 
 if [ "$(cat "$python_directory/packages.txt" 2>/dev/null)" != "$python_packages" ]; then
     python3 -c 'import ensurepip, venv' 2>/dev/null || "$(dirname "$0")/install-debian-packages.sh" python3-venv

@@ -10,6 +10,7 @@ shellcheck .ci/run scripts/*.sh
 scripts/install-test-tools.sh
 .test-tools/python/bin/ruff format --no-cache --check
 .test-tools/python/bin/ruff check --no-cache
+.test-tools/python/bin/mypy
 scripts/check-links.py
 scripts/check-formats.py
 scripts/check-imports.py

@@ -88,7 +88,7 @@ def main() -> None:
             for end_s in range(interval_s, duration_s + 1, interval_s):
                 time.sleep(max(0, samples[0]["time_s"] + end_s - time.monotonic()))
                 samples.append(read_counters(cluster))
-                print(f"{end_s:4} s: {format_interval(*samples[-2:], arguments.rate)}", flush=True)
+                print(f"{end_s:4} s: {format_interval(samples[-2], samples[-1], arguments.rate)}", flush=True)
             print(f" total: {format_interval(samples[0], samples[-1], arguments.rate)}", flush=True)
             report = bench.wait_for_report(allows_violations=True)
         medians = (

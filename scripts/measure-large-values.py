@@ -36,8 +36,8 @@ def read_counters(cluster: DevCluster) -> dict[str, float]:
             counters[name] += value
         for thread in Path(f"/proc/{node['pid']}/task").iterdir():
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                if name := STORE_THREADS.get((thread / "comm").read_text().strip()):
-                    counters[name] += int(re.findall(r"wchar: (\d+)", (thread / "io").read_text())[0])
+                if counter := STORE_THREADS.get((thread / "comm").read_text().strip()):
+                    counters[counter] += int(re.findall(r"wchar: (\d+)", (thread / "io").read_text())[0])
     # The flush thread also seals history segments.
     counters["flush"] -= counters["history_written_bytes_total"]
     return counters

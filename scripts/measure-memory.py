@@ -16,6 +16,7 @@ The exit code is 1 if a peak exceeds `memory_mib`.
 import argparse
 import collections
 import contextlib
+import functools
 import http.client
 import itertools
 import json
@@ -100,7 +101,7 @@ class Measurement:
         for node in self.cluster.nodes:
             Path(f"/proc/{node['pid']}/clear_refs").write_text("5")
         start_s, self.transfer_sizes = time.monotonic(), []
-        with repeat_in_threads([lambda node=node: take_sample(node) for node in self.cluster.nodes]):
+        with repeat_in_threads([functools.partial(take_sample, node) for node in self.cluster.nodes]):
             yield
         statuses = [Path(f"/proc/{node['pid']}/status").read_text() for node in self.cluster.nodes]
         peaks_mib = [int(status.split("VmHWM:")[1].split()[0]) >> 10 for status in statuses]
@@ -146,7 +147,12 @@ class Measurement:
             with self.measure_peaks(step):
                 bench.wait_for_warmup()
                 self.transfer_sizes.append(self.arguments.load_mb * 10**6)
-            evictions = repeat_in_threads([lambda: (evict_tables(self.cluster.directory), time.sleep(1))])
+
+            def evict_and_wait() -> None:
+                evict_tables(self.cluster.directory)
+                time.sleep(1)
+
+            evictions = repeat_in_threads([evict_and_wait])
             with self.measure_peaks(f"{step}, cold reads"), evictions:
                 bench.wait_for_report()
 
@@ -189,7 +195,7 @@ class Measurement:
             sender("POST", f"/v1/databases/{names[number % database_count]}/commit", str(number).encode().join(parts))
 
         node = self.cluster.nodes[2]
-        with repeat_in_threads([lambda sender=sender: commit_bundle(sender) for sender in self.connect_senders()]):
+        with repeat_in_threads([functools.partial(commit_bundle, sender) for sender in self.connect_senders()]):
             time.sleep(self.arguments.duration_s / 3)
             if kind == "pause":
                 os.kill(node["pid"], signal.SIGSTOP)
@@ -229,7 +235,7 @@ class Measurement:
                 next_after = int(re.findall(rb'"next_after": ?(\d+)', page[-100:])[0])
                 positions[sender] = (name, next_after if next_after > after else 0)
 
-        with repeat_in_threads([lambda sender=sender: read_page(sender) for sender in positions]):
+        with repeat_in_threads([functools.partial(read_page, sender) for sender in positions]):
             time.sleep(self.arguments.duration_s)
 
     def restore_database(self) -> None:

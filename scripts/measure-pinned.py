@@ -20,7 +20,6 @@ import time
 from pathlib import Path
 
 from dev_cluster import DevCluster, Json, evict_tables, get_available_cpus, pin_process, read_steal_s, run_dev_cluster
-from time_use import TimeUseRecorder
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 # `kuroshio dev` takes the first 1,000 ports for clients, and the next 1,000 for peers.
@@ -44,7 +43,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--set", action="append", default=[], metavar="TOML", help="a line for every node.toml")
     parser.add_argument("--no-pinning", action="store_true", help="let the nodes and the load share all cores")
     parser.add_argument("--cold", action="store_true", help="pin after the preload; evict tables from the page cache")
-    parser.add_argument("--time-use", action="store_true", help="also print where the time goes; needs perf and root")
     parser.add_argument("--report", type=Path, help="receives the JSON report of the benchmark")
     parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
@@ -142,7 +140,6 @@ def measure_cluster(arguments: argparse.Namespace) -> int:
             pin_process(pid, sorted({cpu for cpus in node_cpus.values() for cpu in cpus}))
         bench_flags = forward_flags("workload", "rate", "warmup-s", "duration-s", "request-timeout-s")
         with cluster.run_bench("bench", *bench_flags) as bench:
-            recorder = TimeUseRecorder(cluster, bench) if arguments.time_use else None
             bench.wait_until(lambda: "warming up" in bench.log_path.read_text())
             if arguments.cold:
                 for pid, cpus in node_cpus.items():
@@ -152,12 +149,10 @@ def measure_cluster(arguments: argparse.Namespace) -> int:
             initial_sync_ms = read_longest_sync_ms(cluster)
             bench.wait_for_warmup()
             before = read_counters(cluster.pids)
-            (recorder.record_profile if recorder else time.sleep)(arguments.duration_s - 1)
+            time.sleep(arguments.duration_s - 1)
             after = read_counters(cluster.pids)
             report = bench.wait_for_report(allows_violations=True)
             final_sync_ms = read_longest_sync_ms(cluster)
-            if recorder:
-                recorder.print_summary(report)
     if arguments.report:
         arguments.report.write_text(json.dumps(report, indent=2))
     print_summary(report, before, after)
@@ -168,7 +163,6 @@ def measure_cluster(arguments: argparse.Namespace) -> int:
 def main() -> int:
     arguments = parse_arguments()
     if not arguments.in_namespace:
-        # `perf` cannot sample the machine from a user namespace.
         user_flags = ["--map-root-user"] if os.geteuid() else []
         os.execvp("unshare", ["unshare", "--net", *user_flags, sys.executable, *sys.argv, "--in-namespace"])
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)

@@ -33,8 +33,12 @@ def time_commit(cluster: DevCluster, mutations: list[Json]) -> float:
 def move_entries(cluster: DevCluster, entry_count: int, row_count: int) -> None:
     """Writes `row_count` permanent rows on both sides of the queue, and then pushes, leases and removes each entry."""
     rows = [PUSH | {"prefix": [prefix]} for prefix in ("a", "z")] * (BUNDLE_ENTRY_COUNT // 2)
-    pop = {"op": "pop", "prefix": ["ready"], "count": BUNDLE_ENTRY_COUNT}
-    steps = [[PUSH] * BUNDLE_ENTRY_COUNT, [pop | {"into": ["leased"]}], [pop | {"prefix": ["leased"]}]]
+    pop: Json = {"op": "pop", "prefix": ["ready"], "count": BUNDLE_ENTRY_COUNT}
+    steps: list[list[Json]] = [
+        [PUSH] * BUNDLE_ENTRY_COUNT,
+        [pop | {"into": ["leased"]}],
+        [pop | {"prefix": ["leased"]}],
+    ]
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(lambda _: time_commit(cluster, rows), range(row_count // BUNDLE_ENTRY_COUNT)))
         start_s = time.monotonic()
