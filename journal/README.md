@@ -154,3 +154,4 @@ fixed bug. [Their index](bugs/README.md) lists every file. See also the [bugs th
 - [The promise check of `cb015e0d`](measurements/promise-check.md)
 - [The check of `019976f9`, and the cost of the fixes since `3fea47d4`](measurements/bug-round-check.md)
 - [Where the time goes, and what the fixes cost](measurements/time-use.md)
+- [The main job with its data on 57 machines, and in a region of full size](measurements/full-size-before.md)

@@ -9,6 +9,8 @@ scripts/measure-pinned.py PROGRAM --regions 9 --nodes-per-region 3 --no-pinning 
     --rate RATE --warmup-s 10 --duration-s 20 --request-timeout-s 10 --time-use
 ```
 
+`scripts/measure-main-job.py` has since replaced `--time-use`.
+
 ## The table
 
 It has one run per rate of `59130293`, on an otherwise idle Intel Xeon at 2.1 GHz with under 2 s of steal time. Remote latencies are in ms above the RTT.
