@@ -132,7 +132,7 @@ impl Host {
 
     pub fn collect_replies(&mut self) {
         for (address, reply) in self.pipeline.take_replies() {
-            let ShardReply::Done(reply) = reply else { panic!("unexpected reply {reply:?}") };
+            let (ShardReply::Done(reply) | ShardReply::DoneInPlace { result: reply, .. }) = reply else { panic!("unexpected reply {reply:?}") };
             let result = codec::decode(&reply).unwrap();
             if address.node == DRIVER_NODE {
                 self.partitions.handle_reply(DatabaseId(address.token), result);
@@ -207,14 +207,19 @@ impl Host {
         }
     }
 
+    /// Performs everything for which the pipeline waits.
+    pub fn complete_pending_steps(&mut self) {
+        self.advance_checkpoints();
+        self.finish_jobs();
+        while self.commit_entry().is_some() || self.confirm_barrier().is_some() {}
+        self.write_entries(self.committed.len());
+        self.report_applied_entries();
+    }
+
     pub fn run_until_idle(&mut self) {
         self.advance_pipeline();
         while !self.is_idle() {
-            self.advance_checkpoints();
-            self.finish_jobs();
-            while self.commit_entry().is_some() || self.confirm_barrier().is_some() {}
-            self.write_entries(self.committed.len());
-            self.report_applied_entries();
+            self.complete_pending_steps();
             self.advance_pipeline();
         }
     }

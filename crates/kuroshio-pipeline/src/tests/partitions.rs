@@ -86,6 +86,11 @@ impl Partitions {
             && (self.is_driver_stopped || (self.drivers.is_empty() && self.assignments.is_empty()))
     }
 
+    /// Takes over the partitions of a database that has moved from the host of `source`.
+    pub fn adopt_bases(&mut self, source: Self) {
+        self.bases = source.bases;
+    }
+
     pub fn end_epoch(&mut self) {
         self.drivers.clear();
         self.assignments.clear();
