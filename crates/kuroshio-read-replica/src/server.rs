@@ -113,7 +113,9 @@ impl Server {
             ReadProgress::Answered(reply) => self.replies.push((waiting.address, reply)),
             ReadProgress::Stale => self.stale_reads.push(waiting),
             // The leader has the threads for a long read.
-            ReadProgress::Suspended | ReadProgress::NeedsLeader => self.redirect_reads([waiting]),
+            ReadProgress::Suspended | ReadProgress::NeedsBase | ReadProgress::NeedsLeader => {
+                self.redirect_reads([waiting])
+            }
         }
         true
     }

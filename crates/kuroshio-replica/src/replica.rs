@@ -4,6 +4,7 @@ mod apply;
 mod consensus;
 mod election;
 mod flush;
+mod follower_fetches;
 pub(crate) mod follower_reads;
 mod follower_steps;
 mod handover;
@@ -32,6 +33,7 @@ use self::apply::Apply;
 use self::consensus::StateVersion;
 use self::election::Election;
 use self::flush::Flush;
+use self::follower_fetches::FIRST_FOLLOWER_FETCH_ID;
 use self::follower_reads::FollowerReads;
 use self::handover::{Handover, RequestOutage};
 use self::lifecycle::Lifecycle;
@@ -258,8 +260,11 @@ impl Replica {
     }
 
     /// Processes results of a [`ReplicaOutput::FetchBase`] of `term`, each with the id of its fetch.
-    pub fn handle_base_results(&mut self, now: Now, term: u64, results: Vec<(u64, BaseResult)>) {
+    pub fn handle_base_results(&mut self, now: Now, term: u64, mut results: Vec<(u64, BaseResult)>) {
         self.context.update_time(now);
+        for (id, result) in results.extract_if(.., |(id, _)| *id >= FIRST_FOLLOWER_FETCH_ID) {
+            self.handle_follower_fetch_result(id, result);
+        }
         if let Some(leader) = self.role.as_leader_mut() {
             leader.handle_base_results(&self.context, term, results);
         }

@@ -36,6 +36,7 @@ pub use inspection::{
     DatabaseDigest, compute_database_digest, find_written_value, has_tenant_database, list_move_statuses,
     list_request_sizes, list_stored_sizes, list_written_deadlines, measure_stored_databases,
 };
+pub use partitioned_snapshot::ShardBaseCache;
 pub use state_reader::{CommittedView, ReadProgress, SnapshotRead};
 pub use unapplied_index::UnappliedIndex;
 pub use usage::{DatabaseLoad, DatabaseUsage};

@@ -7,6 +7,7 @@
 //! state at that freeze. While it receives `frozen_id`, it differs only in keys that the frozen buffer hides here. So the
 //! merge is exactly the state of the snapshot, and no reader registers anywhere.
 
+mod caches;
 mod fetched_base;
 mod hidden_ranges;
 mod merged_scan;
@@ -15,15 +16,14 @@ use std::ops::ControlFlow;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use kuroshio_proto::{
-    BASE_KEY_RANGE, BaseFetch, BasePage, CheckpointId, Key, KeyRange, PartitionEntry, PartitionMap, Route,
-};
+use kuroshio_proto::{BaseFetch, BasePage, CheckpointId, Key, KeyRange, PartitionMap};
 use kuroshio_storage::{
     Direction, LiveScan, ReadError, ReadMode, ScanEnd, ScanVisitor, StoreSnapshot, SummaryVisitor, Table,
     TimeDecoder,
 };
 use parking_lot::Mutex;
 
+pub use self::caches::{BaseCache, ShardBaseCache};
 use self::fetched_base::FetchedBase;
 use self::hidden_ranges::HiddenRanges;
 use self::merged_scan::MergedScan;
@@ -37,18 +37,15 @@ use crate::format::row_bounds::RowBounds;
 /// The part of a store key that precedes its key of the base.
 const DATABASE_PREFIX_BYTES: usize = KEY_PREFIX_BYTES - 1;
 
-/// What the snapshots of one database share. Nothing in it changes a result.
-#[derive(Default)]
-pub struct BaseCache {
-    /// The most recently decoded one.
-    map: Mutex<Arc<PartitionMap>>,
-    hidden_ranges: Mutex<HiddenRanges>,
-}
+/// The memory of a waiting task with its snapshot and its fetches, without any record.
+const TASK_OVERHEAD_BYTES: usize = 4096;
 
 /// What a snapshot needs from its descriptor.
 #[derive(Clone, Copy)]
 struct Version {
     layout: BufferLayout,
+    /// The generation and the loss count. While they are constant, each state follows from those with a lower `batch_count`.
+    history: (u64, u64),
     batch_count: u64,
     row_bounds: RowBounds,
 }
@@ -56,7 +53,12 @@ struct Version {
 impl Version {
     fn from_descriptor(descriptor: &Descriptor) -> Option<Self> {
         let (batch_count, row_bounds) = (descriptor.batch_count, descriptor.contents.row_bounds);
-        Some(Self { layout: descriptor.get_buffer_layout()?, batch_count, row_bounds })
+        Some(Self {
+            layout: descriptor.get_buffer_layout()?,
+            history: (descriptor.header.generation, descriptor.header.loss_count),
+            batch_count,
+            row_bounds,
+        })
     }
 }
 
@@ -89,20 +91,9 @@ impl PartitionedSnapshot {
         }
     }
 
-    /// Returns a snapshot of the state of `descriptor` for a reader that ends at the first [`ReadError::NeedsBase`]. It saves
-    /// the decoding of the map, by treating all keys as those of one partition.
-    pub fn without_fetches(
-        local: Arc<dyn StoreSnapshot>,
-        key_space: KeySpace,
-        descriptor: &Descriptor,
-    ) -> Self {
-        let version = Version::from_descriptor(descriptor);
-        let route = Route { shard: key_space.shard, database: key_space.database };
-        let has_base = version.is_some_and(|version| version.layout.base_id != CheckpointId::EMPTY);
-        let partitions =
-            has_base.then(|| PartitionEntry { range: BASE_KEY_RANGE, name: Arc::default(), route });
-        let map = Arc::new(PartitionMap { version: 0, partitions: Vec::from_iter(partitions) });
-        Self { version: version.into(), map: map.into(), ..Self::new(local, key_space, Arc::default()) }
+    /// States the descriptor of the local records, which need not include it.
+    pub fn with_descriptor(self, descriptor: &Descriptor) -> Self {
+        Self { version: Version::from_descriptor(descriptor).into(), ..self }
     }
 
     /// Returns the layout, once a read has needed it.
@@ -126,17 +117,26 @@ impl PartitionedSnapshot {
     }
 
     /// Returns the fetches of what the reads have lacked, with consecutive ids from `first_id`, and an estimate of the most
-    /// that they return. It must follow a [`ReadError::NeedsBase`].
+    /// memory that the task holds once they return. It must follow a [`ReadError::NeedsBase`].
     pub fn plan_fetches(&self, first_id: u64, timeout_ms: u32) -> (Vec<BaseFetch>, usize) {
         let (Some(Some(version)), Some(map)) = (self.version.get(), self.map.get()) else {
             panic!("no read of database {} has needed the base", self.key_space.database.0)
         };
-        self.base.lock().plan_fetches(version, map, first_id, timeout_ms)
+        let mut base = self.base.lock();
+        let (fetches, round_bytes) = base.plan_fetches(version, map, first_id, timeout_ms);
+        (fetches, TASK_OVERHEAD_BYTES + base.get_size_bytes() + round_bytes)
     }
 
     /// Accepts the result of the fetch at `index` of the latest [`Self::plan_fetches`].
     pub fn insert_page(&self, index: usize, page: BasePage) {
-        self.base.lock().insert_page(index, page);
+        let mut base = self.base.lock();
+        if let Some((records, layout)) = self.cache.records.as_ref().zip(self.get_layout()) {
+            let mut records = records.lock();
+            for (key, value) in base.get_requested_keys(index).iter().zip(&page.values) {
+                records.insert_record(&layout, key, value.as_deref());
+            }
+        }
+        base.insert_page(index, page);
     }
 
     /// Returns the memory of the fetched records.
@@ -216,6 +216,11 @@ impl StoreSnapshot for PartitionedSnapshot {
         let Some(partition_index) = self.load_map(&layout, mode)?.find_partition_index(base_key) else {
             return Ok(None);
         };
+        if let Some(value) =
+            self.cache.records.as_ref().and_then(|records| records.lock().find_record(&layout, base_key))
+        {
+            return Ok(value);
+        }
         self.base.lock().request_key(Key::copy_from_slice(base_key), partition_index);
         Err(ReadError::NeedsBase)
     }

@@ -7,7 +7,8 @@ use std::sync::{Arc, OnceLock};
 
 use kuroshio_admission::ResultLimit;
 use kuroshio_proto::{
-    ChangesRequest, DatabaseId, FeedPosition, Key, Operation, ReadRequest, ShardId, ShardReply, StateEvidence,
+    BaseFetch, BasePage, ChangesRequest, DatabaseId, FeedPosition, Key, Operation, ReadRequest, ShardId,
+    ShardReply, StateEvidence,
 };
 use kuroshio_storage::{Prefetch, ReadError, ReadMode, StorageError, StoreSnapshot};
 
@@ -15,7 +16,7 @@ use crate::feed::{FeedRead, Selection};
 use crate::format::descriptor::{Descriptor, Header};
 use crate::format::entry::DatabasePosition;
 use crate::format::layout::{KeySpace, Section, StoreView};
-use crate::partitioned_snapshot::PartitionedSnapshot;
+use crate::partitioned_snapshot::{PartitionedSnapshot, ShardBaseCache};
 use crate::read::CapturedRead;
 use crate::request_export::find_first_request_id;
 use crate::unapplied_index::{UnappliedFeed, UnappliedIndex};
@@ -128,8 +129,9 @@ pub enum ReadProgress {
     Suspended,
     /// The state is too old: a read needs a read index, and a long poll a further event.
     Stale,
-    /// The state cannot serve the request, or the read needs a partition, has met an overdue key or has passed one slice of
-    /// expired rows.
+    /// The read continues on the same view once all of [`SnapshotRead::plan_fetches`] have their pages.
+    NeedsBase,
+    /// The state cannot serve the request, or the read has met an overdue key or passed one slice of expired rows.
     NeedsLeader,
 }
 
@@ -138,6 +140,9 @@ pub struct SnapshotRead {
     kind: ReadKind,
     max_revision: Option<u64>,
     min_loss_count: u64,
+    base_cache: Option<Arc<ShardBaseCache>>,
+    /// The view with the fetched records, if the database has partitions.
+    partitioned: Option<Box<PartitionedSnapshot>>,
 }
 
 enum ReadKind {
@@ -155,7 +160,13 @@ struct RowRead {
 impl From<ReadRequest> for SnapshotRead {
     fn from(request: ReadRequest) -> Self {
         let read = RowRead { request, current_time_ms: None, suspended: None };
-        Self { kind: ReadKind::Rows(read), max_revision: None, min_loss_count: 0 }
+        Self {
+            kind: ReadKind::Rows(read),
+            max_revision: None,
+            min_loss_count: 0,
+            base_cache: None,
+            partitioned: None,
+        }
     }
 }
 
@@ -167,7 +178,7 @@ impl SnapshotRead {
             Operation::Changes(request) => ReadKind::Feed { request, unapplied: None },
             _ => return None,
         };
-        Some(Self { kind, max_revision, min_loss_count: 0 })
+        Some(Self { kind, max_revision, min_loss_count: 0, base_cache: None, partitioned: None })
     }
 
     /// Leaves the read to the leader if `database` has had no batch since the last accepted loss of commits up to `term`.
@@ -175,6 +186,11 @@ impl SnapshotRead {
         if !database.is_system() {
             self.min_loss_count = term / kuroshio_proto::TERMS_PER_ACCEPTED_LOSS;
         }
+    }
+
+    /// Lets the read share `cache` with the other reads of its replica.
+    pub fn attach_base_cache(&mut self, cache: &Arc<ShardBaseCache>) {
+        self.base_cache = Some(cache.clone());
     }
 
     /// Returns whether this is a feed request.
@@ -245,16 +261,55 @@ impl SnapshotRead {
         {
             return Ok(ReadProgress::NeedsLeader);
         }
-        let partitioned = (descriptor.contents.buffers.as_ref())
-            .map(|_| PartitionedSnapshot::without_fetches(local.clone(), view.key_space, descriptor));
-        let view = partitioned.as_ref().map_or(view, |snapshot| StoreView { snapshot, ..view });
+        let partitioned = descriptor.contents.buffers.as_ref().map(|_| {
+            self.partitioned.take().unwrap_or_else(|| {
+                let cache =
+                    self.base_cache.as_ref().map(|cache| cache.get_database_cache(view.key_space.database));
+                Box::new(
+                    PartitionedSnapshot::new(local.clone(), view.key_space, cache.unwrap_or_default())
+                        .with_descriptor(descriptor),
+                )
+            })
+        });
+        let view = partitioned.as_deref().map_or(view, |snapshot| StoreView { snapshot, ..view });
         let result = match &mut self.kind {
             ReadKind::Rows(read) => read.read_rows(view, descriptor, limit, allowed_read_count),
             ReadKind::Feed { request, unapplied } => {
                 read_feed_page(view, descriptor, request, unapplied.as_ref(), limit, allowed_read_count)
             }
         };
-        if result == Err(ReadError::NeedsBase) { Ok(ReadProgress::NeedsLeader) } else { result }
+        let result = match (result, &self.kind, &partitioned) {
+            (
+                Err(ReadError::NeedsBase),
+                ReadKind::Rows(RowRead { request, suspended, .. }),
+                Some(snapshot),
+            ) => {
+                let result =
+                    suspended.iter().try_for_each(|read| read.request_base_records(request, snapshot, view));
+                result.map(|()| ReadProgress::NeedsBase)
+            }
+            // Only a backup that has fallen behind needs the records of old string ids.
+            (Err(ReadError::NeedsBase), ..) => Ok(ReadProgress::NeedsLeader),
+            (result, ..) => result,
+        };
+        // A stale read continues on another view.
+        self.partitioned = partitioned.filter(|_| result != Ok(ReadProgress::Stale));
+        result
+    }
+
+    fn get_partitioned_snapshot(&self) -> &PartitionedSnapshot {
+        self.partitioned.as_ref().expect("the read has needed the base")
+    }
+
+    /// Returns the fetches for which the read waits after [`ReadProgress::NeedsBase`], with consecutive ids from `first_id`, and
+    /// an estimate of the most memory that it holds once they return.
+    pub fn plan_fetches(&self, first_id: u64, timeout_ms: u32) -> (Vec<BaseFetch>, usize) {
+        self.get_partitioned_snapshot().plan_fetches(first_id, timeout_ms)
+    }
+
+    /// Accepts the result of the fetch at `index` among those.
+    pub fn insert_page(&self, index: usize, page: BasePage) {
+        self.get_partitioned_snapshot().insert_page(index, page);
     }
 }
 
@@ -286,7 +341,11 @@ impl RowRead {
             ),
         };
         if let Some(read_count) = allowed_read_count {
-            *read_count = read_count.checked_sub(read.count_reads(request)).ok_or(ReadError::NotCached)?;
+            let Some(remaining_count) = read_count.checked_sub(read.count_reads(request)) else {
+                self.suspended = read.is_suspended().then(|| Box::new(read));
+                return Err(ReadError::NotCached);
+            };
+            *read_count = remaining_count;
         }
         let output = read.execute_read(request, view);
         if read.is_suspended() {

@@ -28,8 +28,6 @@ const FETCH_TIMEOUT_MS: u32 = 2000;
 const MAINTENANCE_PAUSE_US: u64 = 1_000_000;
 /// The estimated size of the awaited pages at which a database starts no further read, or takes no further bundle.
 const MAX_AWAITED_BYTES: usize = 32 << 20;
-/// What each parked task adds to that estimate.
-const TASK_OVERHEAD_BYTES: usize = 4096;
 
 struct ParkedTask {
     task: Box<Task>,
@@ -139,12 +137,11 @@ impl Database {
     pub(super) fn park_task(&mut self, task: Box<Task>, access: BaseAccess, context: &mut Context) {
         let timeout_ms =
             if matches!(*task, Task::Fetch { .. }) { STAMPED_TIMEOUT_MS } else { FETCH_TIMEOUT_MS };
-        let (fetches, page_bytes) =
+        let (fetches, awaited_bytes) =
             access.snapshot.plan_fetches(context.metrics.base_fetch_count, timeout_ms);
         context.metrics.base_fetch_count += fetches.len() as u64;
         context.work.charge_work(OPERATION_NS * fetches.len() as u64);
-        let (awaited_bytes, charged_bytes) =
-            (TASK_OVERHEAD_BYTES + page_bytes, access.snapshot.get_fetched_bytes());
+        let charged_bytes = access.snapshot.get_fetched_bytes();
         self.charge_memory(charged_bytes, context);
         let parked = self.parked.get_or_insert_default();
         parked.awaited_bytes[usize::from(serves_bundles(&task))] += awaited_bytes;

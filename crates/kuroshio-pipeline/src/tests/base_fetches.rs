@@ -20,7 +20,10 @@ use crate::PipelineConfig;
 fn start_cold_host(row_count: u32) -> Host {
     let mut host = start_offloaded_host();
     for index in 0..row_count {
-        host.send_mutations(DATABASE, [key!["queue", index], key!["other", index]].map(|key| build_set(key, 10, None)).to_vec());
+        host.send_mutations(
+            DATABASE,
+            [key!["queue", index], key!["other", index]].map(|key| build_set(key, 10, None)).to_vec(),
+        );
     }
     host.run_until_idle();
     host.replies.clear();
@@ -38,7 +41,8 @@ fn build_scan(range: KeyRange, limit: u32, reverse: bool) -> RangeRead {
 }
 
 fn get_sequence(result: &OperationResult) -> Result<u64, UnknownReason> {
-    get_unknown_reason(result).map_or_else(|| Ok(result.as_ref().unwrap().get_outcome().unwrap().get_sequence()), Err)
+    get_unknown_reason(result)
+        .map_or_else(|| Ok(result.as_ref().unwrap().get_outcome().unwrap().get_sequence()), Err)
 }
 
 /// Performs `operation`, and returns its result with the number of consecutive rounds of fetches.
@@ -72,7 +76,8 @@ impl Host {
 fn bundle_that_waits_for_a_partition_delays_no_other() {
     let mut host = start_cold_host(10);
     assert_eq!(read_keys(&mut host, vec![key!["other", 1]]), Ok(vec![true]));
-    let tokens = [key!["queue", 1], key!["other", 1]].map(|key| host.send_mutations(DATABASE, vec![Mutation::Delete { key }]));
+    let tokens = [key!["queue", 1], key!["other", 1]]
+        .map(|key| host.send_mutations(DATABASE, vec![Mutation::Delete { key }]));
     host.partitions.is_driver_stopped = true;
     let fetches = host.run_without_fetches();
     assert_eq!(tokens.map(|token| host.replies.get(&token).map(get_sequence)), [None, Some(Ok(11))]);
@@ -85,7 +90,9 @@ fn bundle_that_waits_for_a_partition_delays_no_other() {
 fn unavailable_range_fails_only_its_requests_and_leaves_their_ids_usable() {
     let mut host = start_cold_host(10);
     host.partitions.unavailable_range = Some(build_row_range(&key!["queue"]));
-    let build_commit = |id: &str, mutation| Operation::new_commit(id.parse().unwrap(), Bundle { checks: Vec::new(), mutations: vec![mutation] });
+    let build_commit = |id: &str, mutation| {
+        Operation::new_commit(id.parse().unwrap(), Bundle { checks: Vec::new(), mutations: vec![mutation] })
+    };
     let operations = [
         build_commit("named", Mutation::Delete { key: key!["queue", 5] }),
         build_commit("pop", build_pop(1, None)),
@@ -96,26 +103,42 @@ fn unavailable_range_fails_only_its_requests_and_leaves_their_ids_usable() {
     // Only the pop had its number before its fetch, and that became an empty event.
     let results = tokens.map(|token| get_sequence(&host.replies[&token]));
     assert_eq!(results, [Err(UnknownReason::Unavailable), Err(UnknownReason::Unavailable), Ok(12)]);
-    assert_eq!(read_keys(&mut host, vec![key!["other", 4], key!["queue", 4]]), Err(UnknownReason::Unavailable));
+    assert_eq!(
+        read_keys(&mut host, vec![key!["other", 4], key!["queue", 4]]),
+        Err(UnknownReason::Unavailable)
+    );
     assert_eq!(read_keys(&mut host, vec![key!["other", 4], key!["other", 5]]), Ok(vec![true, false]));
 
     host.partitions.unavailable_range = None;
-    assert_eq!(operations.map(|operation| get_sequence(&host.execute_operation(operation))), [Ok(13), Ok(14), Ok(12)]);
-    assert_eq!(read_keys(&mut host, Vec::from_iter([0, 1, 5].map(|index| key!["queue", index]))), Ok(vec![false, true, false]));
+    assert_eq!(
+        operations.map(|operation| get_sequence(&host.execute_operation(operation))),
+        [Ok(13), Ok(14), Ok(12)]
+    );
+    assert_eq!(
+        read_keys(&mut host, Vec::from_iter([0, 1, 5].map(|index| key!["queue", index]))),
+        Ok(vec![false, true, false])
+    );
     assert_eq!(host.budget.get_in_flight_bytes(), 0);
 }
 
 #[test]
 fn unavailable_string_id_is_not_executed_again_and_fails_no_other() {
     let mut host = start_offloaded_host();
-    let operations = ["first", "second"].map(|id| Operation::new_commit(id.parse().unwrap(), Bundle::default()));
+    let operations =
+        ["first", "second"].map(|id| Operation::new_commit(id.parse().unwrap(), Bundle::default()));
     operations.iter().for_each(|operation| _ = host.execute_operation(operation.clone()));
     let start = Section::PermanentRequests.build_base_key(b"first");
     host.partitions.unavailable_range = Some(KeyRange { end: start.get_successor(), start });
     let tokens = operations.map(|operation| host.send_request(DATABASE, operation));
     host.run_until_idle();
-    assert_eq!(tokens.map(|token| get_sequence(&host.replies[&token])), [Err(UnknownReason::Unavailable), Ok(2)]);
-    assert_eq!(get_sequence(&host.execute_operation(Operation::Lookup("first".parse().unwrap()))), Err(UnknownReason::Unavailable));
+    assert_eq!(
+        tokens.map(|token| get_sequence(&host.replies[&token])),
+        [Err(UnknownReason::Unavailable), Ok(2)]
+    );
+    assert_eq!(
+        get_sequence(&host.execute_operation(Operation::Lookup("first".parse().unwrap()))),
+        Err(UnknownReason::Unavailable)
+    );
 }
 
 #[test]
@@ -125,13 +148,20 @@ fn purge_waits_for_a_failed_partition_while_the_feed_is_trimmed() {
         let mut host = start_cold_host(10);
         let settings = DatabaseSettings { feed_retention_ms: 1000, ..DatabaseSettings::default() };
         host.execute_operation(Operation::Configure { revision: 2, settings }).unwrap();
-        host.send_mutations(DATABASE, vec![Mutation::PurgeRange { range: KeyRange::from_prefix(&key!["queue"]) }]);
+        host.send_mutations(
+            DATABASE,
+            vec![Mutation::PurgeRange { range: KeyRange::from_prefix(&key!["queue"]) }],
+        );
         let mut failure_count = 0;
         for _ in 0..100 {
             host.advance_time(50);
             for fetch in host.run_without_fetches() {
                 if fetch.ranges.is_empty() != fails_scan {
-                    host.pipeline.handle_base_result(host.now, fetch.id, Err(BaseError::Unavailable(String::new())));
+                    host.pipeline.handle_base_result(
+                        host.now,
+                        fetch.id,
+                        Err(BaseError::Unavailable(String::new())),
+                    );
                     failure_count += 1;
                 } else {
                     host.partitions.fetches.push(fetch);
@@ -139,7 +169,10 @@ fn purge_waits_for_a_failed_partition_while_the_feed_is_trimmed() {
                 }
             }
         }
-        assert!((2..30).contains(&failure_count), "failure_count is {failure_count}, expected a round per second");
+        assert!(
+            (2..30).contains(&failure_count),
+            "failure_count is {failure_count}, expected a round per second"
+        );
         let status = fetch_status(&mut host);
         assert!(status.purge_count == 1 && status.feed_trimmed_time_ms.is_some(), "{status:?}");
         assert_eq!(read_keys(&mut host, vec![key!["queue", 0]]), Ok(vec![false]));
@@ -156,14 +189,24 @@ fn keys_and_ranges_of_a_request_share_their_rounds() {
     let mut host = start_cold_host(2000);
     let keys = Vec::from_iter((0..500).map(|index| key!["other", index * 4]));
     let ranges = (0..20).map(|index| {
-        build_scan(KeyRange { start: key!["queue", index * 100], end: key!["queue", index * 100 + 99] }, 5, index % 2 == 0)
+        build_scan(
+            KeyRange { start: key!["queue", index * 100], end: key!["queue", index * 100 + 99] },
+            5,
+            index % 2 == 0,
+        )
     });
     let read = ReadRequest { keys: keys.clone(), ranges: ranges.collect(), ..ReadRequest::default() };
     let (response, round_count) = count_rounds(&mut host, Operation::Read(read));
     // A range may cross the end of a partition.
-    assert!(response.get_read().unwrap().count_entries() == 600 && round_count <= 2, "round_count is {round_count}");
+    assert!(
+        response.get_read().unwrap().count_entries() == 600 && round_count <= 2,
+        "round_count is {round_count}"
+    );
 
-    let bundle = Bundle { checks: Vec::new(), mutations: Vec::from_iter(keys.into_iter().map(|key| Mutation::Delete { key })) };
+    let bundle = Bundle {
+        checks: Vec::new(),
+        mutations: Vec::from_iter(keys.into_iter().map(|key| Mutation::Delete { key })),
+    };
     let operation = Operation::new_commit(host.generate_id(), bundle);
     assert_eq!(count_rounds(&mut host, operation).1, 1);
 }
@@ -180,10 +223,17 @@ fn export_of_the_feed_equals_that_of_a_database_without_partitions() {
     let pages = [PipelineConfig::default(), offload_config(PipelineConfig::default())].map(|config| {
         let mut host = start_host(config, DatabaseSettings::default());
         for index in 0..100 {
-            let bundle = Bundle { checks: Vec::new(), mutations: vec![build_set(key!["row", index], 10, None)] };
-            host.execute_operation(Operation::new_commit(format!("id-{index}").parse().unwrap(), bundle)).unwrap();
+            let bundle =
+                Bundle { checks: Vec::new(), mutations: vec![build_set(key!["row", index], 10, None)] };
+            host.execute_operation(Operation::new_commit(format!("id-{index}").parse().unwrap(), bundle))
+                .unwrap();
         }
-        let request = ChangesRequest { after: Some(0), limit: 1000, prefix: Some(EXPORT_FEED_PREFIX), ..ChangesRequest::default() };
+        let request = ChangesRequest {
+            after: Some(0),
+            limit: 1000,
+            prefix: Some(EXPORT_FEED_PREFIX),
+            ..ChangesRequest::default()
+        };
         count_rounds(&mut host, Operation::Changes(request))
     });
     assert!(matches!(&pages[0].0, Response::Changes(page) if page.events.len() == 100));
@@ -202,7 +252,10 @@ fn only_the_first_read_behind_popped_rows_fetches_them() {
     for max_round_count in [30, 1, 1] {
         let (response, round_count) = count_rounds(&mut host, read.clone());
         assert_eq!(response.get_read().unwrap().ranges[0].entries[0].key, key!["queue", 44_000]);
-        assert!(round_count <= max_round_count, "round_count is {round_count}, expected at most {max_round_count}");
+        assert!(
+            round_count <= max_round_count,
+            "round_count is {round_count}, expected at most {max_round_count}"
+        );
     }
 }
 
@@ -220,8 +273,13 @@ fn scans_over_long_runs_of_removed_and_expired_rows_equal_a_map() {
                 0..4 => {
                     let ttl_ms = [None, None, Some(20_000), Some(21_000)][random.random_range(0..4)];
                     let keys = Vec::from_iter((start..end).map(|index| key!["row", index]));
-                    deadlines_ms.extend(keys.iter().map(|key| (key.clone(), ttl_ms.map_or(u64::MAX, |ttl_ms| host.now.wall_ms + ttl_ms))));
-                    host.execute_mutations(keys.into_iter().map(|key| build_set(key, 1, ttl_ms.map(Expiry::AfterMs))).collect()).unwrap();
+                    deadlines_ms.extend(keys.iter().map(|key| {
+                        (key.clone(), ttl_ms.map_or(u64::MAX, |ttl_ms| host.now.wall_ms + ttl_ms))
+                    }));
+                    host.execute_mutations(
+                        keys.into_iter().map(|key| build_set(key, 1, ttl_ms.map(Expiry::AfterMs))).collect(),
+                    )
+                    .unwrap();
                 }
                 4..7 => {
                     deadlines_ms.retain(|key, _| !range.contains_key(key));
@@ -230,14 +288,20 @@ fn scans_over_long_runs_of_removed_and_expired_rows_equal_a_map() {
                 7 => host.partitions.is_driver_stopped = random.random_bool(0.7),
                 8 => host.advance_time([1000, 20_000][random.random_range(0..2)]),
                 _ => {
-                    let read = build_scan(range.clone(), [1, 10, 1000][random.random_range(0..3)], random.random());
-                    let live_rows = deadlines_ms.range(range.start..range.end).filter(|(_, time_ms)| **time_ms > host.now.wall_ms);
+                    let read =
+                        build_scan(range.clone(), [1, 10, 1000][random.random_range(0..3)], random.random());
+                    let live_rows = deadlines_ms
+                        .range(range.start..range.end)
+                        .filter(|(_, time_ms)| **time_ms > host.now.wall_ms);
                     let mut expected = Vec::from_iter(live_rows.map(|(key, _)| key));
                     if read.reverse {
                         expected.reverse();
                     }
                     expected.truncate(read.limit as usize);
-                    let result = host.execute_operation(Operation::Read(ReadRequest { ranges: vec![read], ..ReadRequest::default() }));
+                    let result = host.execute_operation(Operation::Read(ReadRequest {
+                        ranges: vec![read],
+                        ..ReadRequest::default()
+                    }));
                     let response = result.unwrap();
                     let keys = response.get_read().unwrap().ranges[0].entries.iter().map(|entry| &entry.key);
                     assert!(keys.eq(expected), "seed {seed}");

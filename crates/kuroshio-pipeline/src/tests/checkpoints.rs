@@ -12,7 +12,10 @@ use super::scenarios::{DATABASE, build_set, get_unknown_reason, start_host};
 use crate::{BufferConfig, PipelineConfig};
 
 fn start_host_with_buffers(buffers: BufferConfig) -> Host {
-    start_host(PipelineConfig { buffers, ..offload_config(PipelineConfig::default()) }, DatabaseSettings::default())
+    start_host(
+        PipelineConfig { buffers, ..offload_config(PipelineConfig::default()) },
+        DatabaseSettings::default(),
+    )
 }
 
 pub fn start_offloaded_host() -> Host {
@@ -74,7 +77,8 @@ fn database_converts_at_its_size_and_then_freezes_by_size_and_by_age() {
 
 #[test]
 fn no_database_converts_before_cluster_version_9() {
-    let config = PipelineConfig { cluster_version: ProtocolVersion::V8, ..offload_config(PipelineConfig::default()) };
+    let config =
+        PipelineConfig { cluster_version: ProtocolVersion::V8, ..offload_config(PipelineConfig::default()) };
     let mut host = start_host(config, DatabaseSettings::default());
     write_row(&mut host, 0, 10);
     let get_version = |host: &Host| host.replica.list_records(Table::Metadata)[0].1[0];
@@ -109,12 +113,20 @@ fn steps_take_effect_only_for_the_current_buffer_and_map() {
     let frozen = describe_checkpoint(&mut host);
     let (frozen_id, other_id) = (frozen.frozen_id.unwrap(), CheckpointId(5));
     let map = PartitionMap { version: 7, partitions: Vec::new() };
-    let build_install = |frozen_id, map_version| CheckpointStep::InstallMap { frozen_id, map_version, map: map.clone() };
-    for step in [build_install(other_id, 0), build_install(frozen_id, 1), CheckpointStep::Drop { frozen_id: other_id, map_version: 0 }] {
+    let build_install =
+        |frozen_id, map_version| CheckpointStep::InstallMap { frozen_id, map_version, map: map.clone() };
+    for step in [
+        build_install(other_id, 0),
+        build_install(frozen_id, 1),
+        CheckpointStep::Drop { frozen_id: other_id, map_version: 0 },
+    ] {
         assert_eq!(perform_step(&mut host, step), frozen);
     }
     let invalid = CheckpointStep::InstallMap { frozen_id, map_version: 0, map: PartitionMap::default() };
-    assert!(matches!(host.execute_operation(Operation::Checkpoint(Box::new(invalid))), Err(RequestError::Invalid(_))));
+    assert!(matches!(
+        host.execute_operation(Operation::Checkpoint(Box::new(invalid))),
+        Err(RequestError::Invalid(_))
+    ));
 
     let installed = perform_step(&mut host, build_install(frozen_id, 0));
     assert_eq!(installed, CheckpointStatus { map: map.clone(), ..frozen });
@@ -122,12 +134,18 @@ fn steps_take_effect_only_for_the_current_buffer_and_map() {
     let dropped = perform_step(&mut host, CheckpointStep::Drop { frozen_id, map_version: 7 });
     assert_eq!((dropped.base_id, dropped.frozen_id, dropped.frozen_bytes), (frozen_id, None, 0));
     let read = CheckpointStep::ReadBuffer { frozen_id, range: BASE_KEY_RANGE, max_bytes: 1, max_count: 1 };
-    assert_eq!(get_unknown_reason(&host.execute_operation(Operation::Checkpoint(Box::new(read)))), Some(UnknownReason::Conflict));
+    assert_eq!(
+        get_unknown_reason(&host.execute_operation(Operation::Checkpoint(Box::new(read)))),
+        Some(UnknownReason::Conflict)
+    );
 }
 
 #[test]
 fn full_buffer_refuses_bundles_until_the_next_drop() {
-    let mut host = start_host_with_buffers(BufferConfig { max_buffer_bytes: 3000, ..offload_config(PipelineConfig::default()).buffers });
+    let mut host = start_host_with_buffers(BufferConfig {
+        max_buffer_bytes: 3000,
+        ..offload_config(PipelineConfig::default()).buffers
+    });
     host.partitions.is_driver_stopped = true;
     (0..3).for_each(|index| write_row(&mut host, index, 2000));
     let token = host.send_mutations(DATABASE, vec![build_set(key!["row", 3], 10, None)]);
@@ -146,7 +164,10 @@ fn erasure_counts_until_the_partitions_have_lost_its_rows() {
     write_row(&mut host, 0, 10);
     host.partitions.is_driver_stopped = true;
     let range = KeyRange::from_prefix(&key!["row"]);
-    let erasures = Bundle::from_erased_range(range.clone()).mutations.into_iter().filter(|mutation| matches!(mutation, Mutation::Erase { .. }));
+    let erasures = Bundle::from_erased_range(range.clone())
+        .mutations
+        .into_iter()
+        .filter(|mutation| matches!(mutation, Mutation::Erase { .. }));
     host.execute_mutations([Mutation::PurgeRange { range }].into_iter().chain(erasures).collect()).unwrap();
     for (is_driver_stopped, count) in [(true, 1), (false, 0)] {
         host.partitions.is_driver_stopped = is_driver_stopped;
@@ -163,7 +184,9 @@ fn erasure_counts_until_the_partitions_have_lost_its_rows() {
 fn perform_move_step(host: &mut Host, database: DatabaseId, step: MoveStep) -> MoveStatus {
     let token = host.send_request(database, Operation::Move { generation: 1, step });
     host.run_until_idle();
-    let Some(Ok(Response::Move(status))) = host.replies.remove(&token) else { panic!("expected the status of a move") };
+    let Some(Ok(Response::Move(status))) = host.replies.remove(&token) else {
+        panic!("expected the status of a move")
+    };
     *status
 }
 
@@ -174,25 +197,40 @@ fn move_carries_both_buffers_with_their_markers_and_the_map() {
         let mut source = start_offloaded_host();
         let expiry = Some(Expiry::AfterMs(1000));
         for _ in 0..checkpoint_count {
-            source.execute_mutations(Vec::from_iter((0..9).map(|index| build_set(key!["row", index], 10, expiry)))).unwrap();
+            source
+                .execute_mutations(Vec::from_iter(
+                    (0..9).map(|index| build_set(key!["row", index], 10, expiry)),
+                ))
+                .unwrap();
         }
         source.partitions.is_driver_stopped = true;
         for index in 0..4 {
             source.execute_mutations(vec![Mutation::Delete { key: key!["row", index] }]).unwrap();
         }
-        source.execute_mutations(Vec::from_iter((4..9).map(|index| build_set(key!["row", index], 10, None)))).unwrap();
+        source
+            .execute_mutations(Vec::from_iter((4..9).map(|index| build_set(key!["row", index], 10, None))))
+            .unwrap();
         // The markers of the deadlines now precede the earliest deadline.
         source.advance_time(10_000);
         source.run_until_idle();
         let before = describe_checkpoint(&mut source);
 
-        let mut target = Host::new(Default::default(), source.budget.clone(), offload_config(PipelineConfig::default()));
+        let mut target =
+            Host::new(Default::default(), source.budget.clone(), offload_config(PipelineConfig::default()));
         target.partitions.is_driver_stopped = true;
         target.advance_time(10_000);
         perform_move_step(&mut source, DATABASE, MoveStep::BeginExport { target: ShardId(8) });
-        perform_move_step(&mut target, DATABASE, MoveStep::BeginImport { source: ShardId(8), source_generation: 0 });
-        let drop_step = CheckpointStep::Drop { frozen_id: before.frozen_id.unwrap(), map_version: before.map.version };
-        assert_eq!(perform_step(&mut source, drop_step), CheckpointStatus { is_moving: true, ..before.clone() });
+        perform_move_step(
+            &mut target,
+            DATABASE,
+            MoveStep::BeginImport { source: ShardId(8), source_generation: 0 },
+        );
+        let drop_step =
+            CheckpointStep::Drop { frozen_id: before.frozen_id.unwrap(), map_version: before.map.version };
+        assert_eq!(
+            perform_step(&mut source, drop_step),
+            CheckpointStatus { is_moving: true, ..before.clone() }
+        );
 
         let (mut start, mut chunk_count) = (MoveCursor::Snapshot(Bytes::new()), 0);
         while start != MoveCursor::End {
@@ -200,7 +238,9 @@ fn move_carries_both_buffers_with_their_markers_and_the_map() {
             if chunk_count == 20 {
                 source.execute_mutations(vec![Mutation::Delete { key: key!["row", 4] }]).unwrap();
             }
-            let chunk = perform_move_step(&mut source, DATABASE, MoveStep::ReadChunk { start, max_bytes: 1 }).chunk.unwrap();
+            let chunk = perform_move_step(&mut source, DATABASE, MoveStep::ReadChunk { start, max_bytes: 1 })
+                .chunk
+                .unwrap();
             if chunk.is_current && !chunk.is_sealed {
                 perform_move_step(&mut source, DATABASE, MoveStep::Seal);
             }
@@ -208,8 +248,8 @@ fn move_carries_both_buffers_with_their_markers_and_the_map() {
             perform_move_step(&mut target, DATABASE, MoveStep::WriteChunk(Box::new(chunk)));
         }
         let route = Route { shard: SHARD, database: DATABASE };
-        let [source_digest, target_digest] =
-            [&source, &target].map(|host| compute_database_digest(route, &*host.replica.store.take_snapshot()).unwrap());
+        let [source_digest, target_digest] = [&source, &target]
+            .map(|host| compute_database_digest(route, &*host.replica.store.take_snapshot()).unwrap());
         assert_eq!(source_digest.checksum, target_digest.checksum);
 
         target.partitions.adopt_bases(source.partitions);

@@ -132,7 +132,9 @@ impl Host {
 
     pub fn collect_replies(&mut self) {
         for (address, reply) in self.pipeline.take_replies() {
-            let (ShardReply::Done(reply) | ShardReply::DoneInPlace { result: reply, .. }) = reply else { panic!("unexpected reply {reply:?}") };
+            let (ShardReply::Done(reply) | ShardReply::DoneInPlace { result: reply, .. }) = reply else {
+                panic!("unexpected reply {reply:?}")
+            };
             let result = codec::decode(&reply).unwrap();
             if address.node == DRIVER_NODE {
                 self.partitions.handle_reply(DatabaseId(address.token), result);

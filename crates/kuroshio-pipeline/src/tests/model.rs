@@ -21,7 +21,7 @@ use kuroshio_state::format::entry::{BatchRecord, decode_entry};
 use kuroshio_state::format::feed_record::FeedRecordReader;
 use kuroshio_state::format::layout::Section;
 use kuroshio_state::format::row::Row;
-use kuroshio_state::{CommittedView, ReadProgress, SnapshotRead, UnappliedIndex};
+use kuroshio_state::{CommittedView, ReadProgress, ShardBaseCache, SnapshotRead, UnappliedIndex};
 use kuroshio_storage::{MemoryStore, MemoryStoreOptions, ScanLimits, StateStore, StoreSnapshot, Table};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -91,6 +91,7 @@ struct Simulation {
     follower: Replica,
     /// An earlier snapshot of `follower`, and the entries since.
     unapplied: Option<(Arc<dyn StoreSnapshot>, UnappliedIndex)>,
+    base_cache: Arc<ShardBaseCache>,
     generator: Generator,
     models: BTreeMap<DatabaseId, Model>,
     /// By term and database, the epoch id of its first commit.
@@ -155,6 +156,7 @@ impl Simulation {
             host,
             follower: Replica::new(MemoryStore::new()),
             unapplied: None,
+            base_cache: Arc::default(),
             generator,
             models: ids.map(|id| (id, Model::default())).collect(),
             epoch_ids: BTreeMap::new(),
@@ -432,15 +434,23 @@ impl Simulation {
         let limit = NodeBudget::new(1 << 30).build_result_limit(NodeId(0), None);
         let mut read = SnapshotRead::from(request.clone());
         read.confirm_state(0);
-        let progress = read.read_slice(&self.build_follower_view(database, &limit), &limit).unwrap();
+        read.attach_base_cache(&self.base_cache);
+        let view = self.build_follower_view(database, &limit);
+        let mut progress = read.read_slice(&view, &limit).unwrap();
+        while progress == ReadProgress::NeedsBase {
+            self.count_path("follower_fetch", 1);
+            for fetch in read.plan_fetches(0, 0).0 {
+                match self.host.partitions.read_base(&fetch) {
+                    Ok(page) => read.insert_page(fetch.id as usize, page),
+                    Err(error) => {
+                        return assert_ne!(error, BaseError::Mismatch, "the committed state is refused");
+                    }
+                }
+            }
+            progress = read.read_slice(&view, &limit).unwrap();
+        }
         let model = self.models.get_mut(&database).unwrap();
-        let has_base =
-            model.descriptor.get_buffer_layout().is_some_and(|layout| layout.base_id != CheckpointId::EMPTY);
-        let is_answered = matches!(progress, ReadProgress::Answered(_));
-        assert!(
-            is_answered == model.descriptor.header.is_active()
-                || (has_base && progress == ReadProgress::NeedsLeader)
-        );
+        assert_eq!(matches!(progress, ReadProgress::Answered(_)), model.descriptor.header.is_active());
         if let ReadProgress::Answered(ShardReply::Done(reply)) = progress {
             let Ok(Response::Read(response)) = codec::decode::<OperationResult>(&reply).unwrap() else {
                 panic!("the reply is not a read")
@@ -829,7 +839,7 @@ fn pipeline_equals_serial_oracle_under_random_schedules() {
     let expected_paths = "Outcome Read Changes Database CheckFailed Cancelled TypeMismatch Overflow OutOfBounds \
         TooFewEntries KeyExists QuotaExceeded Overloaded RateLimited NotSeen DatabaseNotFound RequestIdConflict \
         RequestIdExpired FeedTrimmed parallel_batch expired_key discarded_entry checkpoint partial_fetch outdated_fetch \
-        failed_task ExpressionFailed";
+        failed_task follower_fetch ExpressionFailed";
     for path in expected_paths.split_whitespace() {
         assert!(path_counts.get(path).is_some_and(|count| *count > 0), "no seed reached {path}");
     }

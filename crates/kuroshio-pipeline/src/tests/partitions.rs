@@ -97,7 +97,7 @@ impl Partitions {
         self.fetches.clear();
     }
 
-    fn read_base(&mut self, fetch: &BaseFetch) -> BaseResult {
+    pub fn read_base(&mut self, fetch: &BaseFetch) -> BaseResult {
         let range = &fetch.partition.range;
         assert!(fetch.keys.iter().all(|key| range.contains_key(key)), "{fetch:?} has a foreign key");
         assert!(

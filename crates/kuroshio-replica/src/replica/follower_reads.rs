@@ -2,7 +2,7 @@
 //!
 //! A strong read, and one whose `min_sequence` the state has not reached, first waits for a read index. Small reads of
 //! cached rows run on the event loop. A long read takes one job per slice, so that other databases get their turns, and it
-//! ends at its deadline. Every request without a result here, including each refusal, is left to the leader.
+//! ends at its deadline. A read of a large database fetches from its partitions. Every request without a result here, including each refusal, is left to the leader.
 
 use std::collections::BTreeMap;
 use std::mem::take;
@@ -10,16 +10,18 @@ use std::task::Poll;
 
 use kuroshio_admission::ResultLimit;
 use kuroshio_proto::{
-    Authentication, DatabaseId, Flow, Operation, ReplyAddress, RequestClass, Route, ShardReply, ShardRequest,
+    Authentication, BaseResult, DatabaseId, Flow, Operation, ReplyAddress, RequestClass, Route, ShardReply,
+    ShardRequest,
 };
 use kuroshio_state::{CommittedView, ReadProgress, SnapshotRead};
 use kuroshio_storage::StorageError;
 
+use super::follower_fetches::FollowerFetches;
 use super::read_index::{Confirmation, ReadIndexQueue};
 use super::unapplied_entries::UnappliedEntries;
-use crate::Replica;
 use crate::context::Context;
 use crate::job::{Completion, JobKind};
+use crate::{Replica, ReplicaOutput};
 
 const MAX_READ_COUNT: usize = 1 << 13;
 const READS_PER_JOB: usize = 64;
@@ -52,6 +54,12 @@ pub(super) struct QueuedRead {
     is_long: bool,
 }
 
+impl AsRef<SnapshotRead> for QueuedRead {
+    fn as_ref(&self) -> &SnapshotRead {
+        &self.read
+    }
+}
+
 /// The reads of a job, each with the result of its slice, and with its view if it has further ones.
 pub(crate) struct ServedReads(Vec<(QueuedRead, ReadProgress, Option<CommittedView>)>);
 
@@ -65,12 +73,15 @@ pub(super) struct FollowerReads {
     unanswered_count: usize,
     long_read_counts: BTreeMap<DatabaseId, usize>,
     unapplied_entries: UnappliedEntries,
+    fetches: FollowerFetches<QueuedRead>,
+    /// The reads whose fetches have returned.
+    resumed: Vec<(QueuedRead, CommittedView)>,
 }
 
 impl FollowerReads {
     /// Returns whether the next turn would continue to prepare or to serve reads.
     pub fn has_backlog(&self) -> bool {
-        !self.ready.is_empty()
+        !self.ready.is_empty() || !self.resumed.is_empty()
     }
 
     /// Returns the monotonic time at which a waiting read needs a turn.
@@ -114,6 +125,7 @@ impl Replica {
             && let Some(mut read) = SnapshotRead::from_operation(operation, request.max_revision)
         {
             read.require_current_history(request.route.database, self.context.raft.term);
+            read.attach_base_cache(&self.follower_reads.fetches.cache);
             let arrival_us = self.context.clock.now.monotonic_us;
             let queued = QueuedRead {
                 address,
@@ -147,6 +159,7 @@ impl Replica {
             return Ok(());
         }
         self.release_waiting_reads();
+        self.resume_fetched_reads()?;
         if !self.context.is_caught_up() || self.role.is_removing() {
             let reads = take(&mut self.follower_reads.ready).into_values().flatten();
             reads.for_each(|read| self.finish_follower_read(&read, None));
@@ -233,7 +246,8 @@ impl Replica {
                     }
                     progress => {
                         allowed_failure_count += 1;
-                        self.handle_read_progress(queued, progress, None);
+                        let view = (progress == ReadProgress::NeedsBase).then(|| view.clone());
+                        self.handle_read_progress(queued, progress, view);
                     }
                 }
             }
@@ -273,7 +287,8 @@ impl Replica {
                 for (mut queued, view) in reads {
                     let progress =
                         queued.read.read_slice(prefetched.as_ref().unwrap_or(&view), &queued.limit)?;
-                    let view = (progress == ReadProgress::Suspended).then_some(view);
+                    let view =
+                        matches!(progress, ReadProgress::Suspended | ReadProgress::NeedsBase).then_some(view);
                     results.push((queued, progress, view));
                 }
                 Ok(Completion::ReadsServed(ServedReads(results)))
@@ -302,8 +317,48 @@ impl Replica {
             {
                 self.start_read_jobs(vec![(read, view.expect("a suspended read has a view"))], 1)
             }
-            ReadProgress::Suspended | ReadProgress::NeedsLeader => self.finish_follower_read(&read, None),
+            ReadProgress::NeedsBase
+                if self.context.clock.now.monotonic_us < read.deadline_us
+                    && self.follower_reads.fetches.has_capacity() =>
+            {
+                let view = view.expect("a read that needs the base has a view");
+                let fetches =
+                    self.follower_reads.fetches.park_read(read, view, self.context.clock.now.monotonic_us);
+                // The host merges the fetches of one output by partition.
+                match self.context.outbox.outputs.last_mut() {
+                    Some(ReplicaOutput::FetchBase(term, earlier)) if *term == self.context.raft.term => {
+                        earlier.extend(fetches)
+                    }
+                    _ => self
+                        .context
+                        .outbox
+                        .outputs
+                        .push(ReplicaOutput::FetchBase(self.context.raft.term, fetches)),
+                }
+            }
+            ReadProgress::Suspended | ReadProgress::NeedsBase | ReadProgress::NeedsLeader => {
+                self.finish_follower_read(&read, None)
+            }
         }
+    }
+
+    pub(super) fn handle_follower_fetch_result(&mut self, id: u64, result: BaseResult) {
+        match self.follower_reads.fetches.insert_result(id, result) {
+            Some((read, Some(view))) => self.follower_reads.resumed.push((read, view)),
+            Some((read, None)) => self.finish_follower_read(&read, None),
+            None => {}
+        }
+    }
+
+    fn resume_fetched_reads(&mut self) -> Result<(), StorageError> {
+        let mut allowed_read_count = TURN_INLINE_TASK_COUNT * self.context.config.pipeline.job_read_count;
+        for (mut queued, view) in take(&mut self.follower_reads.resumed) {
+            match self.read_inline(&mut queued, &view, &mut allowed_read_count)? {
+                ReadProgress::Suspended => self.start_read_jobs(vec![(queued, view)], 1),
+                progress => self.handle_read_progress(queued, progress, Some(view)),
+            }
+        }
+        Ok(())
     }
 
     fn hold_stale_read(&mut self, read: QueuedRead) {

@@ -183,6 +183,10 @@ impl FetchedBase {
         self.pages.retain_mut(|page| is_retained(page.size_bytes, &mut page.is_used));
     }
 
+    pub fn get_requested_keys(&self, index: usize) -> &[Key] {
+        &self.requests[index].0
+    }
+
     pub fn insert_page(&mut self, index: usize, page: BasePage) {
         let (keys, reads) = std::mem::take(&mut self.requests[index]);
         assert_eq!(

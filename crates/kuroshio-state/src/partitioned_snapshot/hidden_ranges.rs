@@ -31,6 +31,7 @@ struct HiddenRange {
 #[derive(Default)]
 pub(super) struct HiddenRanges {
     layout: BufferLayout,
+    history: (u64, u64),
     /// The newest state that has added a range.
     batch_count: u64,
     /// By their starts. They are disjoint.
@@ -39,6 +40,10 @@ pub(super) struct HiddenRanges {
 }
 
 impl HiddenRanges {
+    fn matches_version(&self, version: &Version) -> bool {
+        (self.layout, self.history) == (version.layout, version.history)
+    }
+
     /// Returns the first part of the non-empty `range` in `direction`, if that is hidden in `version` at `time_ms`.
     pub fn find_part(
         &self,
@@ -50,7 +55,7 @@ impl HiddenRanges {
         let bound =
             if direction == Direction::Forward { Included(&range.start) } else { Excluded(&range.end) };
         let (_, hidden) = self.ranges.range::<Key, _>((Unbounded, bound)).next_back()?;
-        let is_valid = self.layout == version.layout
+        let is_valid = self.matches_version(version)
             && hidden.min_batch_count <= version.batch_count
             && hidden.min_time_ms <= time_ms;
         hidden
@@ -61,11 +66,11 @@ impl HiddenRanges {
 
     /// Records that `range` is hidden in `version` from `min_time_ms`, and merges it with the ranges that it touches.
     pub fn add_range(&mut self, version: &Version, min_time_ms: u64, range: KeyRange) {
-        if self.layout != version.layout && version.batch_count < self.batch_count {
+        if !self.matches_version(version) && version.batch_count < self.batch_count {
             return;
         }
-        if self.layout != version.layout || self.size_bytes > MAX_SIZE_BYTES {
-            *self = Self { layout: version.layout, ..Self::default() };
+        if !self.matches_version(version) || self.size_bytes > MAX_SIZE_BYTES {
+            *self = Self { layout: version.layout, history: version.history, ..Self::default() };
         }
         self.batch_count = self.batch_count.max(version.batch_count);
         let mut merged = HiddenRange { range, min_batch_count: version.batch_count, min_time_ms };
