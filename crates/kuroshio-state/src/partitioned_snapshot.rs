@@ -74,6 +74,8 @@ pub struct PartitionedSnapshot {
     base: Mutex<FetchedBase>,
     /// Those that this snapshot has found. Later snapshots may raise the conditions of the shared ones.
     hidden_ranges: Mutex<HiddenRanges>,
+    /// Those without any record. The store skips markers only in live scans, and each attempt of a task would pass them again.
+    empty_ranges: Mutex<HiddenRanges>,
 }
 
 impl PartitionedSnapshot {
@@ -88,6 +90,7 @@ impl PartitionedSnapshot {
             map,
             base: Mutex::default(),
             hidden_ranges: Mutex::default(),
+            empty_ranges: Mutex::default(),
         }
     }
 

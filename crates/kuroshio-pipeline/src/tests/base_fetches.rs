@@ -259,6 +259,27 @@ fn only_the_first_read_behind_popped_rows_fetches_them() {
     }
 }
 
+#[test]
+fn expiry_of_rows_with_one_deadline_fetches_each_once() {
+    let (mut host, row_count) = (start_offloaded_host(), 100_000);
+    let expiry = Some(Expiry::AtMs(host.now.wall_ms + 1000));
+    for start in (0..row_count).step_by(1000) {
+        host.send_mutations(
+            DATABASE,
+            Vec::from_iter((start..start + 1000).map(|index| build_set(key!["row", index], 1, expiry))),
+        );
+    }
+    host.run_until_idle();
+    // Each run starts at that deadline, behind the markers of the earlier runs.
+    host.partitions.is_driver_stopped = true;
+    host.partitions.scanned_record_count = 0;
+    host.advance_time(2000);
+    host.run_until_idle();
+    assert_eq!(fetch_status(&mut host).size_bytes, 0);
+    let record_count = host.partitions.scanned_record_count;
+    assert!(record_count < 3 * row_count as usize, "record_count is {record_count}");
+}
+
 /// The runs of markers and expired rows are longer here than in the model test, so that scans record and use hidden ranges.
 #[test]
 fn scans_over_long_runs_of_removed_and_expired_rows_equal_a_map() {

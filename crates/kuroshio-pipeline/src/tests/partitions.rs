@@ -59,6 +59,8 @@ pub struct Partitions {
     /// The fetches that were answered from a partly written base, and those that were refused as outdated.
     pub partial_fetch_count: u64,
     pub mismatch_count: u64,
+    /// The records that ranges have returned.
+    pub scanned_record_count: usize,
     pub random: StdRng,
 }
 
@@ -75,6 +77,7 @@ impl Default for Partitions {
             checkpoint_count: 0,
             partial_fetch_count: 0,
             mismatch_count: 0,
+            scanned_record_count: 0,
             random: StdRng::seed_from_u64(0),
         }
     }
@@ -141,6 +144,7 @@ impl Partitions {
                 Some((key, _)) => KeyRange { start: key.get_successor(), end },
                 None => KeyRange { start, end },
             });
+            self.scanned_record_count += page_records.len();
             page.ranges.push(BaseRange { records: page_records, remainder });
         }
         Ok(page)

@@ -47,12 +47,21 @@ struct Cursor {
     chunk_length: usize,
 }
 
-/// The scanned keys since the last visible row of the frozen buffer or the base.
+/// The scanned keys since the last visited record. For a live scan, only those of the lower layers end a run.
 #[derive(Default)]
 struct HiddenRun {
     last_visible_key: Option<Key>,
     passed_count: usize,
-    latest_deadline_ms: u64,
+    /// The time from which the passed rows of the lower layers are expired.
+    min_time_ms: u64,
+}
+
+/// The frozen buffer and the base within one segment.
+#[derive(Clone, Copy)]
+enum LowerLayers<'a> {
+    Hidden,
+    /// A hole of the map has no page.
+    Visible(Option<&'a Page>),
 }
 
 pub(super) struct MergedScan<'a, 'b> {
@@ -99,14 +108,16 @@ impl<'a, 'b> MergedScan<'a, 'b> {
     /// Visits the records until the visitor breaks. With `live`, it omits expired rows, and may be interrupted.
     pub fn visit_records(mut self, live: Option<LiveScan<'_>>) -> Result<ScanEnd, ReadError> {
         while !self.remainder.is_empty() {
-            let flow = match live
-                .and_then(|scan| Some((self.find_hidden_part(&self.remainder, scan.time_ms)?, scan)))
-            {
-                Some((segment, scan)) => self.visit_hidden_segment(&segment, scan)?,
-                None => {
-                    let (segment, page) = self.find_segment()?;
-                    self.merge_segment(&segment, page.as_deref(), live)?
+            let flow = if let Some(segment) = self.find_empty_part().filter(|_| live.is_none()) {
+                Continue(self.get_far_bound(&segment))
+            } else if let Some(segment) = self.find_hidden_part(&self.remainder, live) {
+                match live {
+                    Some(scan) => self.visit_hidden_segment(&segment, scan)?,
+                    None => self.merge_segment(&segment, LowerLayers::Hidden, None)?,
                 }
+            } else {
+                let (segment, page) = self.find_segment()?;
+                self.merge_segment(&segment, LowerLayers::Visible(page.as_deref()), live)?
             };
             match flow {
                 Break(end) => return Ok(end),
@@ -137,7 +148,12 @@ impl<'a, 'b> MergedScan<'a, 'b> {
         }
     }
 
-    fn find_hidden_part(&self, range: &KeyRange, time_ms: u64) -> Option<KeyRange> {
+    fn find_empty_part(&self) -> Option<KeyRange> {
+        self.snapshot.empty_ranges.lock().find_part(&self.version, 0, &self.remainder, self.direction)
+    }
+
+    fn find_hidden_part(&self, range: &KeyRange, live: Option<LiveScan<'_>>) -> Option<KeyRange> {
+        let time_ms = live.map_or(0, |scan| scan.time_ms);
         [&self.snapshot.hidden_ranges, &self.snapshot.cache.hidden_ranges]
             .into_iter()
             .find_map(|ranges| ranges.lock().find_part(&self.version, time_ms, range, self.direction))
@@ -189,7 +205,7 @@ impl<'a, 'b> MergedScan<'a, 'b> {
     fn merge_segment(
         &mut self,
         segment: &KeyRange,
-        page: Option<&Page>,
+        lower: LowerLayers<'_>,
         live: Option<LiveScan<'_>>,
     ) -> Result<Step, ReadError> {
         let (layout, is_forward) = (self.version.layout, self.direction == Direction::Forward);
@@ -199,8 +215,11 @@ impl<'a, 'b> MergedScan<'a, 'b> {
             records: VecDeque::new(),
             chunk_length: MIN_CHUNK_LENGTH,
         };
-        let (mut active, mut frozen) =
-            (build_cursor(layout.active_slot), layout.get_frozen_slot().map(build_cursor));
+        let (mut frozen, page) = match lower {
+            LowerLayers::Visible(page) => (layout.get_frozen_slot().map(build_cursor), page),
+            LowerLayers::Hidden => (None, None),
+        };
+        let mut active = build_cursor(layout.active_slot);
         let records = page.map_or(&[][..], |page| &page.records);
         let [start_index, end_index] =
             [&segment.start, &segment.end].map(|bound| records.partition_point(|(key, _)| key < bound));
@@ -232,9 +251,9 @@ impl<'a, 'b> MergedScan<'a, 'b> {
                 .and_then(|scan| (scan.get_deadline_ms)(value).filter(|&time_ms| time_ms <= scan.time_ms));
             if value != MARKER && deadline_ms.is_none() {
                 let flow = self.visit_record(&key[1..], value);
-                let ends_run = live.is_some() && (active_value.is_none() || flow.is_break());
+                let ends_run = live.is_none() || active_value.is_none() || flow.is_break();
                 if ends_run && self.is_run_valuable(page.is_some() && self.run.passed_count > 0) {
-                    self.record_run(self.build_bounds(&key).0);
+                    self.record_run(self.build_bounds(&key).0, live);
                 }
                 if flow.is_break() {
                     return Ok(Break(ScanEnd::Finished));
@@ -244,37 +263,41 @@ impl<'a, 'b> MergedScan<'a, 'b> {
                 }
                 continue;
             }
-            self.passed_count += 1;
+            (self.passed_count, self.run.passed_count) = (self.passed_count + 1, self.run.passed_count + 1);
             if self.mode == ReadMode::CachedOnly && self.passed_count > MAX_CACHED_PASS_COUNT {
                 return Err(ReadError::NotCached);
             }
-            let lower_deadline_ms = deadline_ms.filter(|_| active_value.is_none());
-            if let Some(step) = live.and_then(|scan| self.extend_run(&key, lower_deadline_ms, scan)) {
+            if let Some(deadline_ms) = deadline_ms.filter(|_| active_value.is_none() && value != MARKER) {
+                // A scan that includes expired rows has the time 0.
+                self.run.min_time_ms = self.run.min_time_ms.max(deadline_ms).max(1);
+            }
+            // A short run is not remembered, so it must not interrupt the scan: a repetition would end at the same key.
+            if self.run.passed_count.is_multiple_of(MIN_HIDDEN_COUNT)
+                && let LowerLayers::Visible(_) = lower
+                && let Some(step) = self.try_end_segment(&key, live)
+            {
                 return Ok(step);
             }
         }
-        if live.is_some() && self.is_run_valuable(page.is_some()) {
-            self.record_run(self.get_far_bound(segment));
+        if self.is_run_valuable(page.is_some()) {
+            self.record_run(self.get_far_bound(segment), live);
         }
         Ok(Continue(self.get_far_bound(segment)))
     }
 
-    /// Adds the passed `key` to the run. Ends the segment after it if the slices of `scan` end, or a hidden range follows.
-    fn extend_run(&mut self, key: &Key, deadline_ms: Option<u64>, scan: LiveScan<'_>) -> Option<Step> {
-        self.run.passed_count += 1;
-        self.run.latest_deadline_ms = self.run.latest_deadline_ms.max(deadline_ms.unwrap_or(0));
-        // A short run is not remembered, so it must not interrupt the scan: a repetition would end at the same key.
-        if !self.run.passed_count.is_multiple_of(MIN_HIDDEN_COUNT) {
-            return None;
-        }
-        scan.passed_row_count.update(|count| count + MIN_HIDDEN_COUNT);
-        let is_exhausted = scan.passed_row_count.get() >= scan.slice_count * SLICE_PASS_COUNT;
+    /// Counts the last passed records of a long run. Ends the segment after `key` if the slices of a `live` scan are used, or
+    /// if a hidden range follows.
+    fn try_end_segment(&mut self, key: &Key, live: Option<LiveScan<'_>>) -> Option<Step> {
+        let is_exhausted = live.is_some_and(|scan| {
+            scan.passed_row_count.update(|count| count + MIN_HIDDEN_COUNT);
+            scan.passed_row_count.get() >= scan.slice_count * SLICE_PASS_COUNT
+        });
         let (_, bound) = self.build_bounds(key);
         let (_, later) = self.split_remainder(bound.clone());
-        if later.is_empty() || !(is_exhausted || self.find_hidden_part(&later, scan.time_ms).is_some()) {
+        if later.is_empty() || !(is_exhausted || self.find_hidden_part(&later, live).is_some()) {
             return None;
         }
-        self.record_run(bound.clone());
+        self.record_run(bound.clone(), live);
         Some(match is_exhausted {
             true => Break(ScanEnd::Interrupted([&self.store_key[..DATABASE_PREFIX_BYTES], &bound].concat())),
             false => Continue(bound),
@@ -287,13 +310,15 @@ impl<'a, 'b> MergedScan<'a, 'b> {
     }
 
     /// Remembers the part of the run that lies in the current segment before `bound`.
-    fn record_run(&self, bound: Key) {
+    fn record_run(&self, bound: Key, live: Option<LiveScan<'_>>) {
         let (passed, _) = self.split_remainder(bound);
         let mut range = passed.clone();
         self.run.last_visible_key.iter().for_each(|key| advance_past_key(&mut range, key, self.direction));
         if let Some(range) = range.intersect_range(&passed) {
-            for ranges in [&self.snapshot.hidden_ranges, &self.snapshot.cache.hidden_ranges] {
-                ranges.lock().add_range(&self.version, self.run.latest_deadline_ms, range.clone());
+            let own_ranges =
+                if live.is_some() { &self.snapshot.hidden_ranges } else { &self.snapshot.empty_ranges };
+            for ranges in [own_ranges, &self.snapshot.cache.hidden_ranges] {
+                ranges.lock().add_range(&self.version, self.run.min_time_ms, range.clone());
             }
         }
     }
