@@ -379,7 +379,9 @@ impl Node {
         let reports = samples.iter().filter_map(|sample| {
             let requests_per_s = sample.request_count as f64 / loads.duration.as_secs_f64();
             Some(DatabaseReport {
-                name: names.remove(&sample.database)?,
+                name: names
+                    .remove(&sample.database)
+                    .filter(|name| !kuroshio_catalog::is_partition_name(name))?,
                 requests_per_s,
                 size_bytes: sample.size_bytes,
             })

@@ -6,22 +6,12 @@ use kuroshio_placement::PlacementConfig;
 
 use crate::node::Node;
 
-/// The `max_buffer_bytes` of a small limit. It holds the writes of a checkpoint with the shortest delays.
-const MIN_MAX_BUFFER_BYTES: u64 = 256 << 20;
-
 fn get_local_limit_bytes(config: &PlacementConfig) -> u64 {
     config.max_local_database_mib.map_or(u64::MAX, |limit_mib| u64::from(limit_mib) << 20)
 }
 
-/// Returns the sizes of buffers, which scale with the size at which a database converts.
 pub(crate) fn build_buffer_config(config: &PlacementConfig) -> BufferConfig {
-    let (limit_bytes, defaults) = (get_local_limit_bytes(config), BufferConfig::default());
-    BufferConfig {
-        max_local_database_bytes: limit_bytes,
-        freeze_bytes: (limit_bytes / 4).clamp(1 << 10, defaults.freeze_bytes),
-        freeze_age_ms: if limit_bytes == 0 { 1000 } else { defaults.freeze_age_ms },
-        max_buffer_bytes: limit_bytes.clamp(MIN_MAX_BUFFER_BYTES, defaults.max_buffer_bytes),
-    }
+    BufferConfig::from_local_limit(get_local_limit_bytes(config))
 }
 
 pub(crate) fn build_checkpoint_config(config: &PlacementConfig) -> CheckpointConfig {

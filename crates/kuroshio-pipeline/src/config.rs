@@ -51,6 +51,21 @@ pub struct BufferConfig {
     pub max_buffer_bytes: u64,
 }
 
+impl BufferConfig {
+    /// Returns sizes that scale with `max_local_database_bytes`. With 0, which is for tests, every write soon leaves the owner.
+    pub fn from_local_limit(max_local_database_bytes: u64) -> Self {
+        /// It holds the writes of a checkpoint with the shortest delays.
+        const MIN_MAX_BUFFER_BYTES: u64 = 256 << 20;
+        let defaults = Self::default();
+        Self {
+            max_local_database_bytes,
+            freeze_bytes: (max_local_database_bytes / 4).clamp(1 << 10, defaults.freeze_bytes),
+            freeze_age_ms: if max_local_database_bytes == 0 { 1000 } else { defaults.freeze_age_ms },
+            max_buffer_bytes: max_local_database_bytes.clamp(MIN_MAX_BUFFER_BYTES, defaults.max_buffer_bytes),
+        }
+    }
+}
+
 impl Default for BufferConfig {
     fn default() -> Self {
         Self {

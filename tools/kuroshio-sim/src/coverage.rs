@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
 use kuroshio_feed::FeedMetrics;
+use kuroshio_partitions::FetchMetrics;
 use kuroshio_pipeline::PipelineMetrics;
 use kuroshio_proto::{OperationResult, Outcome, RejectionReason, RequestError, Response, UnknownReason};
 use kuroshio_read_replica::ReadReplicaMetrics;
@@ -101,6 +102,16 @@ pub enum RarePath {
     SourceReleased,
     MoveAborted,
     ImportDiscarded,
+    BufferFrozen,
+    BufferDropped,
+    PartitionSplit,
+    PartitionRemoved,
+    PartitionedDatabaseMoved,
+    PartitionedDatabaseDeleted,
+    BaseFetched,
+    BaseFetchHedged,
+    BaseFetchUnavailable,
+    BaseFetchMismatched,
     HotLeaderRecorded,
     MovedToDedicatedShard,
     MovedFromDedicatedShard,
@@ -216,6 +227,16 @@ impl Coverage {
             (RarePath::ReadReplicaLoaded, metrics.loaded_copy_count),
             (RarePath::ReadReplicaDiscarded, metrics.discarded_copy_count),
             (RarePath::ReadReplicaRead, metrics.read_count),
+        ]);
+    }
+
+    /// Adds the final counters of a node's fetcher.
+    pub(crate) fn record_fetcher(&mut self, metrics: &FetchMetrics) {
+        self.add_counts([
+            (RarePath::BaseFetched, metrics.fetch_count),
+            (RarePath::BaseFetchHedged, metrics.hedge_count),
+            (RarePath::BaseFetchUnavailable, metrics.unavailable_count),
+            (RarePath::BaseFetchMismatched, metrics.mismatch_count),
         ]);
     }
 

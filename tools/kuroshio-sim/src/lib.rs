@@ -34,6 +34,7 @@ mod lost_history;
 mod machine_image;
 mod network;
 mod node;
+mod partitions;
 mod placement;
 mod random;
 mod rolling_upgrade;

@@ -452,6 +452,7 @@ pub(crate) fn simulate_managed_cluster(simulation: &mut Simulation, random: &mut
     for load in loads {
         history.merge_counts(&load.check_history(simulation));
     }
+    simulation.check_last_checkpoints();
     if regions.len() >= 3 && random.random() {
         history.merge_counts(&simulate_region_loss(simulation, &regions, random));
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use kuroshio_checker::{GeneratorOptions, Summary};
 use kuroshio_proto::{DatabaseId, DatabaseSettings, Route, ShardId};
 use rand::{Rng, SeedableRng};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::large_outcomes::simulate_large_outcomes;
 use crate::lasting_cut::simulate_lasting_cut;
@@ -113,13 +114,17 @@ fn simulate_seed(seed: u64) -> RunReport {
     if has_overload {
         (config.core_count, config.cpu_slowdown) = (1, OVERLOAD_CPU_SLOWDOWN);
     }
+    // The hash is independent of the intervals, and a generator of its own leaves the other draws as they are.
+    if xxh3_64(&seed.to_le_bytes()) % 3 != 0 {
+        config.draw_partition_sizes(&mut Random::seed_from_u64(!seed));
+    }
     if seed % MANAGED_SEED_INTERVAL == MANAGED_SEED_INTERVAL - 1 {
         let mut simulation = Simulation::new(draw_managed_config(config, &mut random), random.random());
         let history = simulate_managed_cluster(&mut simulation, &mut random);
         return build_report(simulation, history);
     }
     tracing::info!(shards = ?config.spec.shards, config.spec.regions = config.spec.regions.len(), ?config.network);
-    tracing::info!(?config.replica.pipeline, ?config.replica.timing);
+    tracing::info!(?config.replica.pipeline, ?config.checkpoints, ?config.replica.timing);
     let shards: Vec<_> =
         config.spec.shards.iter().map(|shard| shard.id).filter(|&id| id != ShardId::CATALOG).collect();
     let runs_catalog = config.runs_catalog;
@@ -173,6 +178,7 @@ fn simulate_seed(seed: u64) -> RunReport {
     if let Some(workload) = catalog_workload {
         workload.check_convergence(&mut simulation);
     }
+    simulation.check_last_checkpoints();
     simulation.wait_until_settled();
     build_report(simulation, history)
 }

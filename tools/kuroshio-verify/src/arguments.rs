@@ -35,6 +35,9 @@ pub struct VerifyArguments {
     /// Inject nothing, for a cluster whose faults come from outside.
     #[arg(long)]
     pub(crate) no_faults: bool,
+    /// Give every database of the temporary cluster tiny buffers and partitions, as if it were larger than a disk.
+    #[arg(long, conflicts_with = "cluster")]
+    pub(crate) partitions: bool,
     /// The time within which the cluster must serve again after a fault has ended.
     #[arg(long, value_name = "S", default_value_t = 120)]
     pub(crate) recovery_timeout_s: u32,

@@ -1,6 +1,6 @@
 //! Observes the controllers, so that the report shows which of their actions the run has covered.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -9,6 +9,7 @@ use rand::seq::IteratorRandom;
 
 use crate::run::Run;
 
+pub(crate) const PARTITION_LABEL: &str = "partitions";
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 fn list_dedicated_names(topology: &Topology) -> BTreeSet<&String> {
@@ -37,11 +38,20 @@ fn count_changes(run: &Run, previous: &Topology, current: &Topology) {
     }
 }
 
-/// Counts the read replicas that a random database lists for the first time.
-async fn count_read_replicas(run: &Run, known_replicas: &mut BTreeSet<(String, String)>) -> Option<()> {
+/// Counts the read replicas and the partitions that a random database reports for the first time.
+async fn sample_database(
+    run: &Run,
+    known_replicas: &mut BTreeSet<(String, String)>,
+    partition_counts: &mut BTreeMap<String, u64>,
+) -> Option<()> {
     let name = run.loaded_databases.lock().keys().choose(&mut rand::rng())?.clone();
     let description =
         tokio::time::timeout(POLL_INTERVAL, run.clients[0].describe_database(&name)).await.ok()?.ok()?;
+    let known_count = partition_counts.entry(name.clone()).or_default();
+    while Some(*known_count) < description.partition_count {
+        *known_count += 1;
+        run.count_event(PARTITION_LABEL);
+    }
     for node in description.read_replicas {
         if known_replicas.insert((name.clone(), node)) {
             run.count_event("read replicas");
@@ -50,16 +60,16 @@ async fn count_read_replicas(run: &Run, known_replicas: &mut BTreeSet<(String, S
     Some(())
 }
 
-/// Counts the changes of dedicated shards and of members, and samples the read replicas. It never returns.
+/// Counts the changes of dedicated shards and of members, and samples the read replicas and partitions. It never returns.
 pub(crate) async fn count_placement_changes(run: &Run) {
-    let (mut previous, mut read_replicas) = (Topology::default(), BTreeSet::new());
+    let (mut previous, mut read_replicas, mut partition_counts) = <(Topology, _, _)>::default();
     loop {
         // A fault may have stopped the node or the catalog.
         if let Ok(current) = run.http_client.fetch_topology().await {
             count_changes(run, &previous, &current);
             previous = current;
         }
-        count_read_replicas(run, &mut read_replicas).await;
+        sample_database(run, &mut read_replicas, &mut partition_counts).await;
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }

@@ -26,7 +26,7 @@ use crate::http_client::HttpClient;
 use crate::injector::Injector;
 use crate::moves::allow_deleted;
 use crate::nodes::NodeControl;
-use crate::placement::count_placement_changes;
+use crate::placement::{PARTITION_LABEL, count_placement_changes};
 use crate::quotas::run_quota_checks;
 use crate::recorder::{RecordedDatabase, RunClock};
 use crate::workload::Workload;
@@ -83,8 +83,9 @@ pub fn run_verify(arguments: VerifyArguments) -> Result<ExitCode> {
             return verify_cluster(arguments, &cluster_path, directory.path()).await;
         }
         let hot_requests_per_s = (f64::from(arguments.rate) * HOT_RATE_SHARE).ceil() as u32;
-        let dev_cluster =
-            DevCluster::start(directory.path(), hot_requests_per_s, &arguments.dev_flags).await?;
+        let mut dev_flags = arguments.dev_flags.clone();
+        dev_flags.extend(arguments.partitions.then(|| "--set=placement.max_local_database_mib = 0".into()));
+        let dev_cluster = DevCluster::start(directory.path(), hot_requests_per_s, &dev_flags).await?;
         let result = verify_cluster(arguments, &dev_cluster.cluster_path, directory.path()).await;
         dev_cluster.stop_cluster().await.and(result)
     })?;
@@ -245,6 +246,10 @@ impl Run {
 
     async fn finish_run(&self) -> Result<()> {
         ensure!(self.summary.lock().committed_count > 0, "committed_count is 0, so the run checked nothing");
+        ensure!(
+            !self.arguments.partitions || self.event_counts.lock().contains_key(PARTITION_LABEL),
+            "no database got a partition, so the run did not check them"
+        );
         for name in self.client_processes.iter().map(|process| process.library.get_name()) {
             let has_commit = self
                 .application_counts

@@ -17,6 +17,7 @@ mod lost_shards;
 mod machine_images;
 mod old_disks;
 mod outages;
+mod partitions;
 mod paths;
 mod read_replicas;
 mod restart;

@@ -37,6 +37,15 @@ async fn mixed_faults_break_no_promise() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn partitioned_databases_break_no_promise_under_mixed_faults() {
+    let (base_port, _reservation) = reserve_base_port();
+    let port_flag = format!("--base-port={base_port}");
+    let flags = ["--partitions", "--duration-s=30", "--round-s=10", "--", "--regions=1", &port_flag];
+    let (exit_code, output) = run_verify(&flags).await;
+    assert_eq!(exit_code, Some(0), "{output}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn hot_database_gets_a_dedicated_shard_under_faults() {
     let (base_port, _reservation) = reserve_base_port();
     let port_flag = format!("--base-port={base_port}");

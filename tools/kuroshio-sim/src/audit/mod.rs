@@ -9,9 +9,13 @@
 //! | visibility | A reply depends on no sequence number that is not committed |
 //! | equal state | A store equals a reference that applies the committed entries one at a time |
 //! | exact move | A move activates exactly the sealed state, on the sealed target, and frees the other copy |
+//! | exact base | When a buffer is dropped, the partitions equal the state at its freeze |
+//! | exact fetch | A fetch returns the base of its snapshot |
+//! | current read | No partition refuses a reader whose snapshot has the latest buffers and map |
 
 mod log;
 mod moves;
+mod partitions;
 mod reference;
 mod shard;
 
@@ -22,6 +26,7 @@ use kuroshio_proto::{DiskId, NodeId, ShardId};
 
 pub(crate) use self::log::LogAudit;
 use self::moves::MoveAudit;
+use self::partitions::PartitionAudit;
 pub(crate) use self::shard::{ShardAudit, list_voter_sets};
 
 pub(crate) struct Auditor {
@@ -30,6 +35,7 @@ pub(crate) struct Auditor {
     /// Each shard that got other founders, with the revision of that record.
     refoundings: BTreeSet<(ShardId, u64)>,
     pub moves: MoveAudit,
+    pub partitions: PartitionAudit,
     /// The founders of new shards, which the fault model has yet to take.
     pub new_founders: Vec<(ShardId, NodeId, DiskId)>,
 }
@@ -43,6 +49,7 @@ impl Auditor {
             abandoned_shards: BTreeSet::new(),
             refoundings: BTreeSet::new(),
             moves: MoveAudit::default(),
+            partitions: PartitionAudit::default(),
             new_founders: Vec::new(),
         }
     }
@@ -77,6 +84,13 @@ impl Auditor {
 
     pub fn end_audits(&mut self) {
         self.shards.values_mut().for_each(|audit| audit.is_ended = true);
+        self.partitions.is_ended = true;
+    }
+
+    /// Checks the changes of buffers that `shard` has committed since the last call, and returns their steps.
+    pub fn check_buffer_batches(&mut self, shard: ShardId) -> Vec<crate::RarePath> {
+        let batches = std::mem::take(&mut self.get_shard(shard).buffer_batches);
+        batches.into_iter().flat_map(|batch| self.partitions.record_batch(batch, &self.shards)).collect()
     }
 
     pub fn get_shard(&mut self, shard: ShardId) -> &mut ShardAudit {

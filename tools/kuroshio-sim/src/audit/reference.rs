@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use kuroshio_admission::NodeBudget;
 use kuroshio_proto::{
-    Consistency, DatabaseId, EntryPosition, NodeId, ReadRequest, Response, ShardId, ShardReply,
+    Consistency, DatabaseId, EntryPosition, NodeId, ReadRequest, ReadResponse, Response, ShardId, ShardReply,
 };
 use kuroshio_replica::put_term_gap;
 use kuroshio_routing::decode_result;
@@ -97,6 +97,11 @@ impl ReferenceState {
     /// Returns the sequence number of `database`, or `None` unless it is active.
     pub fn read_sequence(&self, database: DatabaseId) -> Option<u64> {
         let request = ReadRequest { consistency: Consistency::Eventual, ..ReadRequest::default() };
+        self.read_database(database, request).map(|read| read.sequence)
+    }
+
+    /// Returns the answer to the eventual read `request`, or `None` unless `database` is active.
+    pub fn read_database(&self, database: DatabaseId, request: ReadRequest) -> Option<ReadResponse> {
         let limit = NodeBudget::new(1 << 30).build_result_limit(NodeId(0), None);
         let view = CommittedView::from_snapshot(self.shard, database, self.store.take_snapshot());
         let reply = SnapshotRead::from(request).read_slice(&view, &limit);
@@ -106,7 +111,7 @@ impl ReferenceState {
             return None;
         };
         match decode_result(&result) {
-            Ok(Response::Read(read)) => Some(read.sequence),
+            Ok(Response::Read(read)) => Some(read),
             _ => None,
         }
     }

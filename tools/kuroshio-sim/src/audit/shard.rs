@@ -2,12 +2,15 @@
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use kuroshio_proto::{DatabaseId, EntryPosition, NodeId, OperationResult, Response, Route, ShardId};
+use kuroshio_proto::{
+    DatabaseId, EntryPosition, NodeId, OperationResult, ReadRequest, ReadResponse, Response, Route, ShardId,
+};
 use kuroshio_replica::{EntryContent, decode_log_entry};
 use kuroshio_state::{list_move_statuses, list_request_sizes, list_written_deadlines};
 use kuroshio_storage::{StateStore, StoreSnapshot};
 
 use super::moves::MoveBatch;
+use super::partitions::BufferBatch;
 use super::reference::{ReferenceState, compute_checksum};
 use crate::node::ProcessId;
 
@@ -51,6 +54,8 @@ pub(crate) struct ShardAudit {
     pub written_deadlines: Vec<(DatabaseId, u64, u64)>,
     /// The committed batches that the audit of moves has yet to take.
     pub move_batches: Vec<MoveBatch>,
+    /// The same for the audit of partitions.
+    pub(super) buffer_batches: Vec<BufferBatch>,
     /// Whether the run has left the fault model. The shard may then have several histories, and nothing is checked.
     pub is_ended: bool,
 }
@@ -91,6 +96,7 @@ impl ShardAudit {
             known_sequences: HashMap::default(),
             written_deadlines: Vec::new(),
             move_batches: Vec::new(),
+            buffer_batches: Vec::new(),
             is_ended: false,
         }
     }
@@ -204,6 +210,8 @@ impl ShardAudit {
                     .apply_entry(term, data.clone())
                     .unwrap_or_else(|error| panic!("unique stamps: index {index} does not apply: {error}"));
                 self.written_deadlines.extend(list_written_deadlines(&data).expect("the entry applies"));
+                let take_state = || self.reference.store.take_snapshot();
+                self.buffer_batches.extend(BufferBatch::list_batches(shard, &data, take_state));
                 for (database, status) in list_move_statuses(&data).expect("the entry applies") {
                     let (route, state) = (Route { shard, database }, self.reference.store.take_snapshot());
                     self.move_batches.push(MoveBatch { route, status, state });
@@ -211,6 +219,15 @@ impl ShardAudit {
             }
         }
         self.committed_entries.push(CommittedEntry { payload, checksum: self.reference.checksum });
+    }
+
+    /// Performs the eventual read `request` on the committed state, if this shard serves `database`.
+    pub(super) fn read_committed_state(
+        &self,
+        database: DatabaseId,
+        request: ReadRequest,
+    ) -> Option<ReadResponse> {
+        self.reference.read_database(database, request)
     }
 
     /// Checks that the reply of a replica about `database` depends on committed sequence numbers only.

@@ -17,7 +17,10 @@ use kuroshio_feed::FeedHub;
 use kuroshio_moves::MoveDriver;
 use kuroshio_partitions::{BaseFetcher, CheckpointDriver, PartitionDirectory};
 use kuroshio_placement::{NodeSample, PlacementHost, ShardSample};
-use kuroshio_proto::{DiskId, MessagePriority, NodeId, Now, RegionId, RequestError, ShardId, UnknownReason};
+use kuroshio_proto::{
+    BaseFetch, BaseResult, DiskId, MessagePriority, NodeId, Now, RegionId, RequestError, ShardId,
+    UnknownReason,
+};
 use kuroshio_read_replica::ReadReplicaOutput;
 use kuroshio_replica::{Job, JobKind, JobResult, Replica, ReplicaConfig, Timing};
 use kuroshio_routing::{ClusterClient, Delivery, ServiceId, decode_result, is_ok_result};
@@ -67,6 +70,8 @@ pub(crate) enum ProcessInput {
     RunTurn(Arc<ShardHandle>),
     RunJob(Arc<ShardHandle>, Job),
     FinishJob(Arc<ShardHandle>, JobResult),
+    /// Fetches of a shard and term have ended.
+    FinishFetches(ShardId, u64, Vec<(BaseFetch, BaseResult)>),
     FinishSync,
     /// A pause between ticks may have timed out.
     EndPause,
@@ -104,6 +109,7 @@ impl ProcessInput {
             | Self::SampleNode(_) => Some(TaskId::Node),
             Self::Shard(..)
             | Self::FinishJob(..)
+            | Self::FinishFetches(..)
             | Self::FinishSync
             | Self::SpawnTask(_)
             | Self::EndPause
@@ -146,6 +152,7 @@ pub(crate) struct Process {
     /// The watermarks that survive a power loss.
     pub stored_watermarks: NodeWatermarks,
     move_driver: Arc<MoveDriver>,
+    pub partition_directory: Arc<dyn PartitionDirectory>,
     checkpoint_driver: Arc<CheckpointDriver>,
     base_fetcher: Arc<BaseFetcher>,
     clock: Arc<Mutex<Clock>>,
@@ -206,6 +213,7 @@ impl Process {
             id,
             checkpoint_driver: Arc::new(checkpoint_driver),
             base_fetcher: Arc::new(BaseFetcher::new(client.clone(), partition_directory.clone())),
+            partition_directory,
             replicas: BTreeMap::new(),
             log: LogHost::new(id, log),
             feeds: create_feed_hub(id, client.clone(), catalog.clone(), environment),
@@ -257,6 +265,7 @@ impl Process {
     pub fn record_coverage(&self, environment: &mut Environment) {
         environment.coverage.record_feeds(&self.feeds.metrics);
         environment.coverage.record_read_replicas(&self.core.get_read_replica_metrics());
+        environment.coverage.record_fetcher(&self.base_fetcher.get_metrics());
         environment.coverage.record_router(&self.core.get_router_metrics());
         self.replicas.values().for_each(|host| host.record_coverage(environment));
     }
@@ -466,6 +475,13 @@ impl Process {
             ProcessInput::FinishJob(handle, result) => {
                 handle.send_input(ShardInput::JobFinished(result), outputs)
             }
+            ProcessInput::FinishFetches(shard, term, results) => {
+                results
+                    .iter()
+                    .for_each(|(fetch, result)| environment.auditor.partitions.check_fetch(fetch, result));
+                let results = results.into_iter().map(|(fetch, result)| (fetch.id, result)).collect();
+                core.send_shard_input(shard, ShardInput::BaseFetched(term, results), outputs)
+            }
             ProcessInput::EndPause | ProcessInput::SendRefusals => {}
             ProcessInput::FinishSync => {
                 self.cpu.handle_sync_end(environment.time_us);
@@ -611,11 +627,11 @@ impl Process {
                 NodeOutput::FetchBase(shard_handle, term, fetches) => {
                     let (id, handle, fetcher) =
                         (self.id, environment.handle.clone(), self.base_fetcher.clone());
-                    let deliver_results = move |results| {
-                        handle.send_input(
-                            id,
-                            ProcessInput::Shard(shard_handle.shard, ShardInput::BaseFetched(term, results)),
-                        )
+                    let by_id = BTreeMap::from_iter(fetches.iter().map(|fetch| (fetch.id, fetch.clone())));
+                    let deliver_results = move |results: Vec<(u64, BaseResult)>| {
+                        let results =
+                            results.into_iter().map(|(id, result)| (by_id[&id].clone(), result)).collect();
+                        handle.send_input(id, ProcessInput::FinishFetches(shard_handle.shard, term, results))
                     };
                     let task = async move { fetcher.perform_fetches(fetches, deliver_results).await };
                     environment.executor.spawn_task(Some(id.node), task.boxed_local());
@@ -660,6 +676,9 @@ impl Process {
                 environment.coverage.record_path(step);
                 environment.draw_transition_fault(shard, self.id.node);
             }
+        }
+        for step in environment.auditor.check_buffer_batches(shard) {
+            environment.coverage.record_path(step);
         }
         self.placement_host.replicas.lock().insert(
             shard,

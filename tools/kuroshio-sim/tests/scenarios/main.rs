@@ -25,6 +25,7 @@ mod old_disks;
 mod outdated_topologies;
 mod outvoted_clocks;
 mod overload;
+mod partitions;
 mod paths;
 mod pending_creations;
 mod read_replicas;
