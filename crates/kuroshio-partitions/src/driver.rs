@@ -223,11 +223,13 @@ impl Checkpoint<'_> {
         let mut attempt_index = 0;
         loop {
             let status = self.driver.perform_step(self.owner, step.clone()).await?;
-            if !status.is_moving
-                || status.term != self.status.term
-                || status.frozen_id != Some(self.frozen_id)
+            if (status.term, status.frozen_id, status.map.version)
+                != (self.status.term, self.status.frozen_id, self.status.map.version)
             {
                 return Ok(status);
+            }
+            if !status.is_moving {
+                return Err(build_conflict("the owner does not serve the database yet".into()));
             }
             self.driver.client.sleep_backoff(attempt_index).await;
             attempt_index += 1;

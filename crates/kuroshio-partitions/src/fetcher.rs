@@ -68,7 +68,7 @@ pub struct FetchMetrics {
 /// The reason that a read has no acceptable page.
 enum ReadFailure {
     Mismatch,
-    /// The shard has answered, and a repetition would not help.
+    /// The shard has answered with an error.
     Refusal(RequestError),
     Timeout(RequestError),
 }
@@ -214,7 +214,12 @@ impl BaseFetcher {
             let timeout = Duration::from_micros(deadline_us.saturating_sub(self.read_time_us()));
             let result = match (consistency, failure_count) {
                 (Consistency::Eventual, 0) => self.send_hedged_read(build_read(consistency), timeout).await,
-                _ => self.send_read(build_read(consistency), timeout).await,
+                (Consistency::Strong, _) => self.send_read(build_read(consistency), timeout).await,
+                // Another replica may have the memory that the previous one lacked.
+                _ => {
+                    let request = ShardRequest { prefers_follower: failure_count % 2 == 1, ..build_read(consistency) };
+                    self.send_read(request, timeout).await
+                }
             };
             match result {
                 Ok(PartitionPage { control_row: Some(row), records })
@@ -225,7 +230,10 @@ impl BaseFetcher {
                 Err(RequestError::Unknown(error)) if error.reason.is_retryable() => {
                     let backoff_us = 1000 << failure_count.min(7);
                     if self.read_time_us() + backoff_us >= deadline_us {
-                        return Err(ReadFailure::Timeout(error.into()));
+                        return Err(match error.reason {
+                            UnknownReason::Overloaded => ReadFailure::Refusal(error.into()),
+                            _ => ReadFailure::Timeout(error.into()),
+                        });
                     }
                     self.client.get_cluster().sleep_for(Duration::from_micros(backoff_us)).await;
                     failure_count += 1;
