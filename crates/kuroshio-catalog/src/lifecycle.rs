@@ -306,6 +306,8 @@ impl Lifecycle {
         let topology = self.cache.get_topology();
         for (index, change) in &changes {
             match change {
+                // Its parent keeps its mode, even if too few regions remain.
+                _ if crate::is_partition_name(names[*index]) => {}
                 PlannedChange::Insert { survive, .. } => topology.require_enough_regions(*survive)?,
                 PlannedChange::Replace(record) if record.state == DatabaseState::Creating => {
                     topology.require_enough_regions(record.survive)?

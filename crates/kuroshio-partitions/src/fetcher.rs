@@ -217,7 +217,8 @@ impl BaseFetcher {
                 (Consistency::Strong, _) => self.send_read(build_read(consistency), timeout).await,
                 // Another replica may have the memory that the previous one lacked.
                 _ => {
-                    let request = ShardRequest { prefers_follower: failure_count % 2 == 1, ..build_read(consistency) };
+                    let request =
+                        ShardRequest { prefers_follower: failure_count % 2 == 1, ..build_read(consistency) };
                     self.send_read(request, timeout).await
                 }
             };

@@ -13,6 +13,9 @@ use kuroshio_proto::{InvalidRequest, OperationResult, Response, Unknown};
 /// A smaller budget, as in the simulator, meters smaller results too.
 const MIN_UNRESERVED_RESULT_COUNT: usize = 64;
 
+/// A budget holds this many first steps, so that the fetches of a parked read fit beside its result.
+const MIN_FIRST_STEP_COUNT: usize = 8;
+
 /// A large result reserves 1/8 more than its size so far.
 const HEADROOM_DIVISOR: usize = 8;
 
@@ -95,8 +98,9 @@ impl ResultMeter {
         }
         let reservation =
             self.reservation.get_or_insert_with(|| budget.create_reservation(Some(requester.0.into())));
-        let step_bytes = if self.size_bytes <= SMALL_RESULT_BYTES {
-            SMALL_RESULT_BYTES
+        let first_step_bytes = SMALL_RESULT_BYTES.min(budget.get_max_bytes() / MIN_FIRST_STEP_COUNT);
+        let step_bytes = if self.size_bytes <= first_step_bytes {
+            first_step_bytes
         } else {
             self.size_bytes + self.size_bytes / HEADROOM_DIVISOR
         };

@@ -168,6 +168,7 @@ pub struct History {
     pub(crate) acknowledgments: Vec<Call>,
     pub(crate) written_deadlines_ms: BTreeMap<u64, BTreeSet<u64>>,
     pub(crate) has_accepted_loss: bool,
+    pub(crate) has_failed_fetch: bool,
 }
 
 impl History {
@@ -206,6 +207,11 @@ impl History {
     /// Every commit must still have survived.
     pub fn record_accepted_loss(&mut self) {
         self.has_accepted_loss = true;
+    }
+
+    /// Records that a fetch from a partition may have failed, which turns its stamped bundle into an empty system bundle.
+    pub fn record_failed_fetch(&mut self) {
+        self.has_failed_fetch = true;
     }
 
     /// Sets [`HistoryOptions::clock`], for a caller that knows the bounds only after the last call.

@@ -85,7 +85,7 @@ pub(crate) fn replay_history(
             history.options.max_move_count,
             unclaimed_count,
         ),
-        has_used_expiry: false,
+        has_used_expiry: history.has_failed_fetch,
         term: None,
         terms: TermIndex::new(
             &requests,
@@ -220,7 +220,7 @@ struct Replay<'a> {
     observations: Observations<'a>,
     /// The latest start of a replayed request. No later sequence number was durable before it.
     latest_start_us: u64,
-    /// Until a key has had a deadline or was purged, the server has no cause for a system bundle.
+    /// Until a key has had a deadline or was purged, or a fetch has failed, the server has no cause for a system bundle.
     has_used_expiry: bool,
     term: Option<u16>,
     terms: TermIndex<'a>,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use kuroshio_client::Survive;
+use kuroshio_client::{DatabaseDescription, Survive};
 use kuroshio_proto::{RequestError, Unknown, UnknownReason};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -27,12 +27,12 @@ pub(crate) fn allow_deleted<T>(result: Result<T, RequestError>) -> Result<Option
     }
 }
 
-/// Returns the moves that have begun under the name `database`, once its shard's leader confirms that number.
-pub(crate) async fn fetch_move_count(run: &Run, database: &str) -> Result<u64> {
+/// Describes `database` once its shard's leader answers, which confirms the number of moves that have begun under the name.
+pub(crate) async fn fetch_description(run: &Run, database: &str) -> Result<DatabaseDescription> {
     let description = run.retry_until_recovered(|client| async {
         let description = client.describe_database(database).await?;
         let build_error = || Unknown::new(UnknownReason::Unavailable, "no leader answers").into();
-        description.sequence.map(|_| description.move_count).ok_or_else(build_error)
+        description.sequence.map(|_| description).ok_or_else(build_error)
     });
     description.await.with_context(|| format!("cannot describe database {database}"))
 }

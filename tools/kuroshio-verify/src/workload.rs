@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 use crate::application::Application;
 use crate::backups::{back_up_database, check_restore};
 use crate::client_process::ClientProcess;
-use crate::moves::{Move, fetch_move_count};
+use crate::moves::{Move, fetch_description};
 use crate::recorder::RecordedDatabase;
 use crate::recreation::DeletedDatabase;
 use crate::run::Run;
@@ -147,7 +147,7 @@ impl Workload {
         run.create_databases(definitions.clone()).await?;
         let (mut earlier_move_count, mut incarnation) = (0, 0);
         if let Some(deleted) = self.deleted.take() {
-            earlier_move_count = fetch_move_count(run, &deleted.name).await?;
+            earlier_move_count = fetch_description(run, &deleted.name).await?.move_count;
             incarnation = run
                 .retry_until_recovered(|client| client.describe_database(&deleted.name))
                 .await?
@@ -331,7 +331,11 @@ impl DatabaseLoad {
             }
         };
         if closing_result.is_ok() {
-            for _ in self.earlier_move_count..fetch_move_count(run, name).await? {
+            let description = fetch_description(run, name).await?;
+            if run.arguments.partitions || description.partition_count > Some(0) {
+                self.database.lock_history().record_failed_fetch();
+            }
+            for _ in self.earlier_move_count..description.move_count {
                 self.database.lock_history().record_move();
                 run.count_event("begun moves");
             }

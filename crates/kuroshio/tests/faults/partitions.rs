@@ -15,10 +15,10 @@ use crate::common::{TestCluster, expect_commit, wait_until};
 
 const VALUE_BYTES: usize = 32 << 10;
 /// 24 MiB.
-const ROW_COUNT: i64 = 768;
+const ROW_COUNT: i32 = 768;
 
-fn build_value(index: i64) -> Value {
-    Value::from(index.to_le_bytes().repeat(VALUE_BYTES / 8))
+fn build_value(index: i32) -> Value {
+    Value::from(index.to_le_bytes().repeat(VALUE_BYTES / 4))
 }
 
 /// Retries through every failure, because a bundle may wait for a failover.
@@ -31,14 +31,14 @@ async fn commit_bundle(database: &Database, bundle: BundleBuilder) -> kuroshio_c
     wait_until("the bundle has an outcome", attempt_commit).await
 }
 
-async fn write_rows(database: &Database, indexes: impl Iterator<Item = i64>) {
+async fn write_rows(database: &Database, indexes: impl Iterator<Item = i32>) {
     let write_row = |index| {
         commit_bundle(database, BundleBuilder::new().set_value(key!["row", index], build_value(index)))
     };
     stream::iter(indexes).map(write_row).buffer_unordered(16).count().await;
 }
 
-async fn check_rows(database: &Database, indexes: impl Iterator<Item = i64>) {
+async fn check_rows(database: &Database, indexes: impl Iterator<Item = i32>) {
     let entries = database.list_entries(KeyRange::from_prefix(&key!["row"]), false);
     let rows: BTreeMap<Key, Value> =
         entries.map_ok(|entry| (entry.key, entry.value)).try_collect().await.unwrap();
@@ -95,7 +95,7 @@ async fn database_converts_splits_and_survives_the_loss_of_nodes() {
                 .add_to_counter(key!["count"], 1);
             assert_eq!(
                 commit_bundle(&database, bundle).await.results,
-                [MutationResult::Value(Value::Int(count))]
+                [MutationResult::Value(Value::Int(count.into()))]
             );
         }
     };

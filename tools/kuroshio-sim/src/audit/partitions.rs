@@ -99,6 +99,8 @@ pub(crate) struct Owner {
 pub(crate) struct PartitionAudit {
     frozen_states: HashMap<CheckpointId, FrozenState>,
     pub owners: BTreeMap<DatabaseId, Owner>,
+    /// The databases of which a fetch has failed.
+    pub failed_databases: BTreeSet<DatabaseId>,
     /// Whether the run has left the fault model.
     pub is_ended: bool,
 }
@@ -106,7 +108,7 @@ pub(crate) struct PartitionAudit {
 impl Default for PartitionAudit {
     fn default() -> Self {
         let frozen_states = HashMap::from_iter([(CheckpointId::EMPTY, FrozenState::default())]);
-        Self { frozen_states, owners: BTreeMap::new(), is_ended: false }
+        Self { frozen_states, owners: BTreeMap::new(), failed_databases: BTreeSet::new(), is_ended: false }
     }
 }
 
@@ -202,14 +204,14 @@ impl PartitionAudit {
     }
 
     /// Checks the `result` of `fetch` for the keys that the reader's frozen buffer does not hide.
-    pub fn check_fetch(&self, fetch: &BaseFetch, result: &BaseResult) {
+    pub fn check_fetch(&mut self, fetch: &BaseFetch, result: &BaseResult) {
+        let name = PartitionName::parse_name(&fetch.partition.name).expect("a partition has a parent");
+        self.failed_databases.extend(result.is_err().then_some(name.parent));
         let page = match result {
             _ if self.is_ended => return,
             Ok(page) => page,
             Err(BaseError::Unavailable(_)) => return,
             Err(BaseError::Mismatch) => {
-                let name =
-                    PartitionName::parse_name(&fetch.partition.name).expect("a partition has a parent");
                 let is_current =
                     self.owners.get(&name.parent).is_some_and(|Owner { buffers, partitions, .. }| {
                         (buffers.layout.base_id, buffers.layout.frozen_id) == (fetch.base_id, fetch.frozen_id)

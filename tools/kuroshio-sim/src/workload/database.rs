@@ -263,6 +263,9 @@ impl DatabaseClient {
         });
         self.follow_automatic_moves(simulation);
         (1..self.0.routes.borrow().len()).for_each(|_| history.record_move());
+        if simulation.environment.auditor.partitions.failed_databases.contains(&self.get_route().database) {
+            history.record_failed_fetch();
+        }
         for route in self.0.routes.borrow().iter() {
             let deadlines = &simulation.environment.auditor.get_shard(route.shard).written_deadlines;
             for &(_, sequence, deadline_ms) in

@@ -11,11 +11,11 @@ use kuroshio_sim::{Load, LoadOptions, Simulation, SimulationConfig, build_fast_p
 
 use crate::scenario::*;
 
-const COUNTER_COUNT: i64 = 100;
+const COUNTER_COUNT: i32 = 100;
 /// The members of the second shard, which holds every other partition.
 const REMOTE_NODES: [NodeId; 3] = [NodeId(5), NodeId(6), NodeId(7)];
 
-fn build_counter_key(index: i64) -> Key {
+fn build_counter_key(index: i32) -> Key {
     key!["counter", index]
 }
 
