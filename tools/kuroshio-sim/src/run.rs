@@ -115,7 +115,7 @@ fn simulate_seed(seed: u64) -> RunReport {
         (config.core_count, config.cpu_slowdown) = (1, OVERLOAD_CPU_SLOWDOWN);
     }
     // The hash is independent of the intervals, and a generator of its own leaves the other draws as they are.
-    if xxh3_64(&seed.to_le_bytes()) % 3 != 0 {
+    if !xxh3_64(&seed.to_le_bytes()).is_multiple_of(3) {
         config.draw_partition_sizes(&mut Random::seed_from_u64(!seed));
     }
     if seed % MANAGED_SEED_INTERVAL == MANAGED_SEED_INTERVAL - 1 {

@@ -31,6 +31,8 @@ fn start_counters() -> (Scenario, [Key; 2]) {
         .commit_mutations((0..COUNTER_COUNT).map(|index| build_add(build_counter_key(index), 1)).collect());
     scenario.simulation.run_for(2 * SECOND);
     scenario.simulation.wait_until_buffers_drain();
+    // A new leader has no row in memory.
+    scenario.make_leader(B);
     let partitions = scenario.simulation.list_partitions(DatabaseId::FIRST_TENANT);
     let find_shard = |key: &Key| -> ShardId {
         let base_key = kuroshio_state::format::layout::Section::Rows.build_base_key(key);
@@ -91,7 +93,7 @@ fn follower_of_a_partition_answers_while_its_leader_is_paused() {
     let leader = scenario.simulation.find_leader(shard).unwrap();
     scenario.simulation.pause_node(leader, false);
     let start_us = scenario.simulation.get_time_us();
-    assert_eq!(get_counters(&expect_read(scenario.call_operation(A, &build_key_read(&remote_key)))), [1]);
+    assert_eq!(get_counters(&expect_read(scenario.call_operation(B, &build_key_read(&remote_key)))), [1]);
     let duration_us = scenario.simulation.get_time_us() - start_us;
     assert!((8_000..20_000).contains(&duration_us), "the read took {duration_us} us");
     scenario.finish();
