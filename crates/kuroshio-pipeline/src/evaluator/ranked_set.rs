@@ -66,12 +66,12 @@ impl<S: RowSource> Transaction<'_, S> {
             Ok(Some(value))
         });
         let old = tree.get_position(member)?;
-        let new = compute_position(old)?;
+        let mut new = compute_position(old)?;
         if new == old {
             return Ok(());
         }
+        let tree_writes = tree.move_member(member, old, new.as_mut())?;
         let member_write = (build_member_key(prefix, member), new.map(Position::to_value));
-        let tree_writes = tree.move_member(member, old, new)?;
         if old.is_none() && self.get_live_row(&build_root_key(prefix))?.is_none() {
             self.require_absent_set(prefix)?;
         }

@@ -265,6 +265,34 @@ fn start_host_with_copy(change_rows: impl FnOnce(&mut Vec<Entry>)) -> Host {
 }
 
 #[test]
+fn equal_score_ranks_last_in_a_set_that_is_copied_from_higher_sequence_numbers() {
+    let mut source = start_host(PipelineConfig::default(), DatabaseSettings::default());
+    for member in 0..MEMBER_COUNT {
+        source.execute_mutations(vec![build_score(member, (member % 2).into())]).unwrap();
+    }
+    let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
+    host.execute_mutations(read_rows(&mut source).iter().map(build_row_write).collect()).unwrap();
+    let mut expected: [Vec<u32>; 2] = [0, 1].map(|score| (score..MEMBER_COUNT).step_by(2).collect());
+    // The removals leave separators whose members are gone.
+    for member in MEMBER_COUNT..2 * MEMBER_COUNT {
+        let members = &mut expected[member as usize % 2];
+        let removed = Vec::from_iter(members.drain(members.len() - if member % 5 == 0 { 4 } else { 0 }..));
+        let removals = removed
+            .into_iter()
+            .map(|member| Mutation::RemoveScore { prefix: build_key(key![]), member: Member::new(member) });
+        host.execute_mutations(removals.chain([build_score(member, (member % 2).into())]).collect()).unwrap();
+        members.push(member);
+
+        let ranks = vec![RankRead::for_ranks(build_key(key![]), 1, 1000)];
+        let response = host.execute_operation(Operation::Read(ReadRequest { ranks, ..Default::default() }));
+        let response = response.unwrap();
+        let listed = response.get_read().unwrap().ranks[0].members.iter().flatten();
+        let expected_members = expected.iter().rev().flatten().map(|&member| Member::new(member));
+        assert!(listed.map(|(member, _)| member.clone()).eq(expected_members), "after member {member}");
+    }
+}
+
+#[test]
 fn list_with_a_removed_or_changed_member_row_is_refused() {
     let conflict = Err(Some(UnknownReason::Conflict));
     assert_scores(&mut start_host_with_copy(|_| {}), key!["game", "board"], MEMBER_COUNT);

@@ -20,6 +20,8 @@ pub(super) const MAX_CHILD_COUNT: usize = 128;
 pub(super) const MAX_HEIGHT: u8 = 7;
 /// A child's separator, as a score of 8 bytes and an order of 10, and the row of its node in 6. All are little-endian.
 pub(super) const CHILD_BYTES: usize = 24;
+/// A separator stores 10 bytes of an order.
+pub(super) const MAX_ORDER: u128 = (1 << 80) - 1;
 /// A count is below 2^49.
 pub(super) const MAX_COUNT_BYTES: usize = 7;
 /// The score, order and length that precede the name of a member in a leaf.

@@ -24,11 +24,11 @@ fn compute_hash(number: u64) -> u64 {
 impl Fixture {
     fn move_member(&mut self, member: &Member, score: Option<i64>) -> Result<(), DamagedSet> {
         self.move_count += 1;
-        let (prefix, new) =
+        let (prefix, mut new) =
             (key!["board"], score.map(|score| Position::new(score, self.move_count << 44, 999)));
         let mut tree = RankTree::new(&prefix, |key| Ok::<_, DamagedSet>(self.rows.get(key).cloned()));
         let old = tree.get_position(member)?;
-        let writes = tree.move_member(member, old, new)?;
+        let writes = tree.move_member(member, old, new.as_mut())?;
         let written_bytes: usize =
             writes.iter().map(|(_, value)| 1000 + value.as_ref().map_or(0, Value::get_size_bytes)).sum();
         assert!(written_bytes <= compute_max_written_bytes(1000, new.is_some()));

@@ -2,6 +2,8 @@
 //!
 //! In that order, the two paths are all that it reads. A removal first could free a leaf, whose neighbor would then be needed.
 
+use std::cmp::Ordering;
+
 use bytes::Bytes;
 
 use super::node::*;
@@ -20,17 +22,21 @@ pub(crate) fn compute_max_written_bytes(row_overhead_bytes: usize, has_insertion
 
 impl<E: From<DamagedSet>, F: FnMut(&[u8]) -> Result<Option<Value>, E>> RankTree<'_, F> {
     /// Returns the rows of the tree that change if `member` leaves `old` and takes `new`. `None` removes a row.
+    ///
+    /// The member ranks below all others of its score. If the set was copied from a database with higher sequence numbers,
+    /// the call raises the order of `new` for that.
     pub fn move_member(
         &mut self,
         member: &Member,
         old: Option<Position>,
-        new: Option<Position>,
+        new: Option<&mut Position>,
     ) -> Result<Vec<(Key, Option<Value>)>, E> {
         let (root, mut rows) = (self.load_root()?, Vec::with_capacity(16));
         rows.push(VisitedRow { row: ROOT_ROW, stored: root, written: None });
         let mut update = Update { tree: self, member: member.as_key(), rows };
         if let Some(position) = new {
-            update.insert_member(position)?;
+            *position = update.find_last_position(*position)?;
+            update.insert_member(*position)?;
         }
         if let Some(position) = old {
             update.remove_member(position)?;
@@ -120,6 +126,30 @@ impl<E: From<DamagedSet>, F: FnMut(&[u8]) -> Result<Option<Value>, E>> Update<'_
         self.write_row(NEXT_ID_ROW, splice_counts(&[], 0..0, &[id + 1]))?;
         self.write_node(2 * id, node, counts)?;
         Ok(encode_child(separator, 2 * id))
+    }
+
+    /// Returns `position` with the least order that is not lower, and that exceeds those of all members of its score.
+    fn find_last_position(&mut self, mut position: Position) -> Result<Position, E> {
+        let mut node = self.read_row(ROOT_ROW)?;
+        for child_height in (0..get_height(&node)).rev() {
+            let branch = Branch::new(&node)?;
+            let index = branch.find_child(Position { order: u128::MAX, ..position });
+            // The members of the earlier children precede this separator.
+            let separator = decode_separator(&branch.0[index]);
+            if index > 0 && separator.score == position.score {
+                position.order = position.order.max(separator.order);
+            }
+            node = require_height(self.read_row(branch.get_child_row(index))?, child_height)?;
+        }
+        for entry in iter_entries(&node) {
+            let Position { score, order } = entry?.position;
+            match score.cmp(&position.score) {
+                Ordering::Greater => {}
+                Ordering::Equal => position.order = position.order.max(order.saturating_add(1)),
+                Ordering::Less => break,
+            }
+        }
+        if position.order <= MAX_ORDER { Ok(position) } else { Err(DamagedSet.into()) }
     }
 
     fn insert_member(&mut self, position: Position) -> Result<(), E> {

@@ -34,14 +34,15 @@ impl BoardRows {
         // Whether the key had a row before the bundle, and its last value.
         let mut writes = BTreeMap::new();
         for &(member, old, new) in moves {
-            let (old, new) = (old.map(convert_position), convert_position(new));
+            let (old, mut new) = (old.map(convert_position), convert_position(new));
             let document =
                 Value::Json(serde_json::json!({"order": new.order, "score": new.score}).to_string().into());
             writes.insert(BOARD_PREFIX.append_bytes(&key!["$member", member]), (true, Some(document)));
             let mut tree =
                 RankTree::new(&BOARD_PREFIX, |key| Ok::<_, DamagedSet>(self.rows.get(key).cloned()));
-            for (key, value) in
-                tree.move_member(&Member::new(member), old, Some(new)).expect("only scores write the set")
+            for (key, value) in tree
+                .move_member(&Member::new(member), old, Some(&mut new))
+                .expect("only scores write the set")
             {
                 let had_row = self.rows.remove(&key).is_some();
                 self.rows.extend(value.clone().map(|value| (key.clone(), value)));

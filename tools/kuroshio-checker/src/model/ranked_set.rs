@@ -130,13 +130,13 @@ impl Transaction<'_> {
         prefix: &Key,
         member: &Member,
         old: Option<Record>,
-        new: Option<Position>,
+        mut new: Option<Position>,
     ) {
         let get_value = |key: &[u8]| {
             Ok::<_, DamagedSet>(self.get_entry(&Key::copy_from_slice(key)).map(|entry| entry.value.clone()))
         };
         let old = old.map(|Record { score, order, .. }| Position { order: order.into(), score });
-        let writes = RankTree::new(prefix, get_value).move_member(member, old, new);
+        let writes = RankTree::new(prefix, get_value).move_member(member, old, new.as_mut());
         for (key, value) in writes.expect("no other mutation writes a part of a set") {
             match value {
                 Some(value) => self.write_entry(&key, &value, None),

@@ -26,11 +26,12 @@ fn build_row_key(row: u32) -> Key {
 }
 
 impl RankedSet {
-    fn move_member(&mut self, number: u32, new: Option<Position>) {
+    fn move_member(&mut self, number: u32, mut new: Option<Position>) {
         let old = self.positions.remove(&number);
         self.positions.extend(new.map(|position| (number, position)));
         let get_value = |key: &[u8]| Ok::<_, DamagedSet>(self.rows.get(key).cloned());
-        let writes = RankTree::new(&key!["board"], get_value).move_member(&build_member(number), old, new);
+        let writes =
+            RankTree::new(&key!["board"], get_value).move_member(&build_member(number), old, new.as_mut());
         for (key, value) in writes.unwrap() {
             self.rows.remove(&key);
             self.rows.extend(value.map(|value| (key, value)));
