@@ -1,10 +1,12 @@
 /** `kuroshio verify` records the SDK and both stock Deno KV clients under faults. */
 
 import assert from "node:assert/strict";
-import { spawnSync } from "node:child_process";
+import { spawn, spawnSync } from "node:child_process";
+import { createInterface } from "node:readline";
 import { test } from "node:test";
 
 import { reserveBasePort } from "./dev-cluster.js";
+import { useCluster } from "./harness.js";
 
 const STOCK_LABELS = ["committed without an id", "failed checks", "rejected", "reads", "watch frames"];
 const EXPECTED_LABELS = {
@@ -48,4 +50,44 @@ test("a directory without the SDK is refused", async () => {
   const { status, output } = await runVerify("--typescript-sdk=../../docs");
   assert.equal(status, 1, output);
   assert.match(output, /--typescript-sdk \.\.\/\.\.\/docs.*Cannot find module '@kuroshio\/client'/s);
+});
+
+test("the driver of the SDK converts the key parts in every field", async (context) => {
+  const cluster = await useCluster(["--regions=1", "--nodes-per-region=1"]);
+  await cluster.connectClient().createDatabase({ name: "game", homeRegion: cluster.homeRegion });
+  const config = JSON.stringify({ nodes: cluster.nodes, token: cluster.admin_token, packageDirectory: process.cwd() });
+  const driver = spawn(process.execPath, ["../../tools/kuroshio-verify/clients/sdk.mjs"], {
+    env: { ...process.env, KUROSHIO_VERIFY_CONFIG: config },
+  });
+  context.after(() => driver.kill());
+  const lines = createInterface({ input: driver.stdout })[Symbol.asyncIterator]();
+
+  const [member, bytes] = [{ bigint: "2" }, { bytes: "AP8=" }];
+  const [prefix, key] = [[member], [member, bytes]];
+  const value = { json: { bigint: "3" } };
+  const read = { keys: [key], ranges: [{ prefix }], ranks: [{ prefix: [bytes], start_rank: 1, limit: 1 }] };
+  const mutations = [
+    { op: "push", prefix, value },
+    { op: "pop", prefix, count: 1, into: key },
+    { op: "set", key, value },
+    { op: "set_score", prefix: [bytes], member, score: 1, mode: "set" },
+  ];
+  const checks = [{ range: { start: prefix, end: key }, count_at_most: 0 }];
+  const entryText = JSON.stringify({ key, value }).slice(0, -1);
+  for (const [method, parameters, expectedTexts] of [
+    ["commit", { request_id: "first", checks, mutations, read }, [entryText, JSON.stringify({ member }).slice(0, -1)]],
+    ["commit", { request_id: "second", checks: [{ key, versionstamp: null }], mutations: [] }, [entryText]],
+    ["read", read, [entryText]],
+    ["list", { range: { prefix } }, [entryText]],
+    ["transact", { transactions: [{ keys: [key], ranges: [{ prefix }], mutations: [] }] }, [entryText]],
+  ] as const) {
+    const command = JSON.stringify({ id: 0, method, parameters: { database: "game", ...parameters } });
+    // One call in ten has short timeouts, and may end as unknown. Each command is safe to repeat.
+    let reply: string;
+    do {
+      driver.stdin.write(`${command}\n`);
+      reply = String((await lines.next()).value);
+    } while (/"retryable":true|"not_committed","run_count"/.test(reply) && !reply.includes(entryText));
+    for (const text of expectedTexts) assert.ok(reply.includes(text), `${method} returned ${reply}, expected ${text}`);
+  }
 });

@@ -10,6 +10,24 @@ export const chooseElement = (elements) => elements[Math.floor(Math.random() * e
 export const decodeBase64 = (text) => new Uint8Array(Buffer.from(text, "base64"));
 export const encodeBase64 = (bytes) => Buffer.from(bytes).toString("base64");
 
+/** The fields of a command that hold an application's JSON, in which an object is never a key part. */
+const VALUE_FIELDS = new Set(["value", "equals", "patch"]);
+
+/** Returns `parameters` with each key part in the form of the libraries, in whichever field it is. */
+function parseKeyParts(parameters) {
+  if (typeof parameters !== "object" || parameters === null) return parameters;
+  if (Array.isArray(parameters)) return parameters.map(parseKeyParts);
+  if ("bigint" in parameters) return BigInt(parameters.bigint);
+  if ("bytes" in parameters) return decodeBase64(parameters.bytes);
+  const parseField = ([name, field]) => [name, VALUE_FIELDS.has(name) ? field : parseKeyParts(field)];
+  return Object.fromEntries(Object.entries(parameters).map(parseField));
+}
+
+export function formatKeyPart(part) {
+  if (typeof part === "bigint") return { bigint: String(part) };
+  return part instanceof Uint8Array ? { bytes: encodeBase64(part) } : part;
+}
+
 /**
  * Runs `handlers[method](parameters, sendResult, signal)` for each command, until standard input ends. A stream calls
  * `sendResult` for each of its items, until the command `abort` with its id arrives.
@@ -23,7 +41,8 @@ export async function serveCommands(handlers) {
     const controller = new AbortController();
     controllers.set(id, controller);
     try {
-      sendReply({ result: await handlers[method](parameters, (result) => sendReply({ result }), controller.signal) });
+      const sendResult = (result) => sendReply({ result });
+      sendResult(await handlers[method](parseKeyParts(parameters), sendResult, controller.signal));
     } catch (error) {
       console.error(`${method}: ${error}`);
       sendReply({ exception: String(error) });

@@ -1,7 +1,7 @@
 // Runs commands through the TypeScript SDK.
 import { createRequire } from "node:module";
 import { pathToFileURL } from "node:url";
-import { chooseElement, config, decodeBase64, encodeBase64, serveCommands } from "./protocol.mjs";
+import { chooseElement, config, decodeBase64, encodeBase64, formatKeyPart, serveCommands } from "./protocol.mjs";
 
 const modulePath = createRequire(`${config.packageDirectory}/`).resolve("@kuroshio/client");
 const { BundleBuilder, Client, CommitError, RequestError, TooManyConflictsError } = await import(
@@ -53,16 +53,14 @@ function formatValue(value) {
   return value?.v8 ? { v8: encodeBase64(value.v8) } : value;
 }
 
-const formatKeyPart = (part) => (typeof part === "bigint" ? { bigint: String(part) } : part);
-const parseKey = (key) => key.map((part) => (part.bigint === undefined ? part : BigInt(part.bigint)));
-const parseRange = (range) => Object.fromEntries(Object.entries(range).map(([name, key]) => [name, parseKey(key)]));
-
 function parseRead({ ranks = [], min_sequence, ...request }) {
   const parseRank = ({ start_rank, ...query }) => (start_rank ? { ...query, startRank: start_rank } : query);
   // Parsing has rounded a larger number. Both are beyond the latest sequence number, and so have the same effect.
   const minSequence = min_sequence && Math.min(min_sequence, Number.MAX_SAFE_INTEGER);
   return { ...request, minSequence, ranks: ranks.map(parseRank) };
 }
+
+const FIELD_FORMATTERS = { value: formatValue, key: (key) => key.map(formatKeyPart), member: formatKeyPart };
 
 /** The SDK's results have the fields of the API in camel case. */
 function formatResult(result) {
@@ -72,7 +70,7 @@ function formatResult(result) {
   if (Array.isArray(result)) return result.map(formatResult);
   const formatField = ([name, field]) => [
     name.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`),
-    name === "value" ? formatValue(field) : name === "key" ? field.map(formatKeyPart) : formatResult(field),
+    (FIELD_FORMATTERS[name] ?? formatResult)(field),
   ];
   return Object.fromEntries(Object.entries(result).map(formatField));
 }
@@ -92,8 +90,7 @@ function appendCheck(bundle, { key, versionstamp, equals, at_least, at_most, ran
 
 /** `target` is a bundle or a transaction. */
 function appendMutation(target, mutation) {
-  const { op, prefix, value, amount, min, max, clamp, count, min_count, into, ttl_ms } = mutation;
-  const [key, range] = [mutation.key && parseKey(mutation.key), mutation.range && parseRange(mutation.range)];
+  const { op, key, range, prefix, value, amount, min, max, clamp, count, min_count, into, ttl_ms } = mutation;
   const fields = Object.entries({ min, max, clamp, into, minCount: min_count, ttlMs: ttl_ms });
   const options = Object.fromEntries(fields.filter(([, field]) => field !== undefined && field !== null));
   if (op === "set") target.setValue(key, parseValue(value), options);

@@ -3,7 +3,7 @@ import { Buffer } from "node:buffer";
 import { createRequire } from "node:module";
 import process from "node:process";
 import { setTimeout as sleep } from "node:timers/promises";
-import { chooseElement, config, decodeBase64, encodeBase64, serveCommands } from "./protocol.mjs";
+import { chooseElement, config, decodeBase64, encodeBase64, formatKeyPart, serveCommands } from "./protocol.mjs";
 
 /** Deno repeats a request to an unreachable node forever, so a node with this many calls gets no more. */
 const MAX_PENDING_CALL_COUNT = 128;
@@ -45,7 +45,8 @@ function formatValue(value) {
   return { v8: encodeBase64([0xff, 15, 0x22, value.length, ...Buffer.from(value)]) };
 }
 
-const formatEntry = ({ key, value, versionstamp }) => versionstamp && { key, value: formatValue(value), versionstamp };
+const formatEntry = ({ key, value, versionstamp }) =>
+  versionstamp && { key: key.map(formatKeyPart), value: formatValue(value), versionstamp };
 
 await serveCommands({
   commit: ({ database, checks, mutations }) =>
