@@ -351,7 +351,8 @@ async fn added_region_hosts_databases_and_completes_region_survival() {
     let mut cluster = start_cluster(2, 3).await;
     let error = cluster.run_command("add-region lunar --rtt-ms=20").await.unwrap_err();
     assert!(error.contains("rtt_ms has 1 elements, expected 2"), "{error}");
-    cluster.run_command("add-region lunar --rtt-ms=20,30").await.unwrap();
+    let output = cluster.run_command("add-region lunar --rtt-ms=20,30").await.unwrap();
+    assert!(output.contains("once 2 of its nodes run"), "{output}");
     let (port, _reservation) = reserve_base_port();
     for (index, zone) in (0..).zip(["a", "b", "c"]) {
         cluster.add_node(&format!("lunar-{zone}"), "lunar", zone, port + index).await;

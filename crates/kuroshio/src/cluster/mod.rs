@@ -176,8 +176,8 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
                 .change_membership(&MembershipChange::AddRegion(RegionSpec { name: name.clone(), rtt_ms }))
                 .await?;
             print_message!(
-                "Added region {name}. It accepts databases once its first node runs, and the cluster is \
-                 unhealthy from then until the region has nodes in 3 zones."
+                "Added region {name}. It accepts databases once 2 of its nodes run. The cluster is unhealthy \
+                 from the start of its first node until it has nodes in 3 zones."
             );
         }
         ClusterCommand::SelectCopy { database, shard, database_id } => {
