@@ -519,28 +519,32 @@ async fn restore_refuses_the_positions_of_a_source_that_has_skipped_numbers() {
     scenario.create_database("original", 0);
     copy_database(&scenario, "original", "game");
     copy_database(&scenario, "game", "earlier");
-    let initial_sequence: u64 = scenario.fetch_feed_starts("game").await[0].parse().unwrap();
+    let fetch_sequence =
+        async |scenario: &Scenario, name| scenario.fetch_feed_starts(name).await[0].parse::<u64>().unwrap();
+    let [initial_sequence, earlier_sequence] =
+        [fetch_sequence(&scenario, "game").await, fetch_sequence(&scenario, "earlier").await];
     scenario.save_images().await;
     scenario.write_value("game", "lost").await;
     scenario.accept_loss_since_images().await;
     scenario.write_value("game", "new").await;
 
     copy_database(&scenario, "game", "later");
-    let mut sequences = Vec::new();
-    for name in ["earlier", "game", "later"] {
-        sequences.push(scenario.fetch_feed_starts(name).await[0].parse::<u64>().unwrap());
-    }
+    let [sequence, later_sequence] =
+        [fetch_sequence(&scenario, "game").await, fetch_sequence(&scenario, "later").await];
+    let skipped_count = (sequence - initial_sequence) >> 32 << 32;
+    assert!(skipped_count > 0, "game has sequence {sequence}, expected a skip from {initial_sequence}");
+    // Each shard skips its own multiple of 2^32, so `earlier` counts with the skip of the common source.
     assert!(
-        sequences[1] >= initial_sequence + (1 << 32),
-        "the sequence number of game is {}, expected a skip of 2^32 from {initial_sequence}",
-        sequences[1]
+        later_sequence > sequence.max(earlier_sequence + skipped_count),
+        "later has sequence {later_sequence}, game {sequence}, and earlier had {earlier_sequence}"
     );
-    // `earlier` skips numbers too if it is on the shard of `game`, so those two have no fixed order.
-    assert!(sequences[2] > sequences[0].max(sequences[1]), "the sequence numbers are {sequences:?}");
     for after in scenario.fetch_feed_starts("game").await {
         for name in ["later", "earlier"] {
             assert_eq!(scenario.fetch_feed_status(name, &after).await, 410, "{name} after {after}");
         }
+    }
+    for after in scenario.fetch_feed_starts("earlier").await {
+        assert_eq!(scenario.fetch_feed_status("later", &after).await, 410, "later after {after}");
     }
 }
 
