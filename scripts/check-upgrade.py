@@ -128,6 +128,7 @@ def main() -> None:
         interrupted_count, data_directory = 0, cluster.cluster_path.parent
         needs_migration = not any(data_directory.rglob("*.history"))
         for config_path in data_directory.glob("nodes/*/node.toml"):
+            subprocess.check_output([arguments.new_program, "migrate", "--config", config_path])
             log, delay_s = "", 0.05
             while "serving clients" not in log:
                 command = [arguments.new_program, "node", "--config", config_path]

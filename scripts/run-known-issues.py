@@ -18,7 +18,9 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 TEST_DIRECTORY = ROOT / "tests/known-issues"
-LIST_PATH = ROOT / "docs/operating/known-issues.md"
+LIST_PATHS = [
+    ROOT / "docs" / name for name in ("operating/known-issues.md", "operating/upgrades.md", "concepts/limits.md")
+]
 INTERPRETERS = {".py": sys.executable, ".mjs": "node"}
 ISOLATION_COMMAND = [
     *[
@@ -44,11 +46,13 @@ EXPECTED_RESULT = "expected failure"
 
 
 def list_tests() -> list[Path]:
-    """Returns the tests, whose names have a hyphen, unlike their harnesses. The list must link exactly those."""
+    """Returns the tests, whose names have a hyphen, unlike their harnesses. The lists must link exactly those."""
     file_names = {path.name for path in TEST_DIRECTORY.glob("*-*.*")}
-    linked_names = set(re.findall(r"/tests/known-issues/([^)]+)\)", LIST_PATH.read_text()))
+    linked_names = set(re.findall(r"/tests/known-issues/([^)]+)\)", "".join(map(Path.read_text, LIST_PATHS))))
     if file_names != linked_names:
-        sys.exit(f"{LIST_PATH} and {TEST_DIRECTORY} differ in {sorted(file_names ^ linked_names)}")
+        sys.exit(
+            f"{[path.name for path in LIST_PATHS]} and {TEST_DIRECTORY} differ in {sorted(file_names ^ linked_names)}"
+        )
     return [TEST_DIRECTORY / name for name in sorted(file_names)]
 
 

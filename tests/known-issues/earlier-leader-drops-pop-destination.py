@@ -1,6 +1,6 @@
-"""An erasure must remove the entries that a pop of the current release has moved into its range.
+"""An erasure must remove the entries that a pop of 3fea47d4 has moved into its range.
 
-Before `cluster finalize`, a downgrade to 3fea47d4 erases a counter of the same bundle. With --control, it erases nothing.
+With --control, the pop follows the upgrade.
 """
 
 import json
@@ -28,16 +28,14 @@ def test_erasure(workspace, is_control):
         wait_until(lambda: cluster.require_request("GET", PATH)["erasure_count"] == 0, 20)
         time.sleep(1)
 
-    restart_cluster(new_binary)
+    if is_control:
+        restart_cluster(new_binary)
     commit_mutations("fill", {"op": "set", "key": ["queue", 1], "value": {"string": "private"}})
     mutations = [
         {"op": "pop", "prefix": ["queue"], "count": 1, "into": ["player"]},
         {"op": "add", "key": ["gold", 1], "amount": 5},
     ]
     commit_mutations("pop", *mutations)
-    restart_cluster(old_binary)
-    if not is_control:
-        erase_prefix("gold")
     restart_cluster(new_binary)
     erase_prefix("player")
     return "erased", "readable" if "private" in json.dumps(commit_mutations("pop", *mutations)) else "erased"

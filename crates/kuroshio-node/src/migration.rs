@@ -19,14 +19,15 @@ pub fn migrate_directories(configs: &[NodeConfig]) -> Result<Option<ProtocolVers
         spec_versions.push(Topology::from_spec(&spec).cluster_version.active);
         directories.push((stored_version, directory));
     }
-    let oldest_supported = ProtocolVersion::LATEST.get_oldest_supported();
+    let Some(program) = configs.first().map(NodeConfig::get_protocol_version) else { return Ok(None) };
+    let oldest_supported = program.get_oldest_supported();
     // A specification is not updated, so it counts only if every directory is empty.
     let version = stored_versions.into_iter().min().or(spec_versions.into_iter().max());
     let Some(version) = version.filter(|&version| version < oldest_supported) else { return Ok(None) };
     // The empty directories come first, because only the others show the version to a repeated call.
     directories.sort_by_key(|&(stored_version, _)| stored_version);
     for (_, directory) in directories.iter().filter(|(version, _)| *version < Some(oldest_supported)) {
-        directory.write_version_record(VersionRecord::from_founding_version(ProtocolVersion::LATEST))?;
+        directory.write_version_record(VersionRecord::from_founding_version(program))?;
     }
     Ok(Some(version))
 }

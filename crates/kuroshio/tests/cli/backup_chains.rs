@@ -13,7 +13,7 @@ use crate::program::*;
 
 /// In each backup, each of `FIXTURE_IDS` added 100 to `["gold"]`: two before the snapshot, and two in the feed. The first
 /// is of a database that was itself restored with sequence numbers from 2^40.
-const FIXTURE_NAMES: [&str; 7] = [
+const FIXTURE_NAMES: [&str; 8] = [
     "backup-v1-of-restored",
     "backup-v1-46e4bfa",
     "backup-v2",
@@ -21,6 +21,7 @@ const FIXTURE_NAMES: [&str; 7] = [
     "backup-v3",
     "backup-v3-3fea47d4",
     "backup-v4",
+    "backup-v4-a86b05b0",
 ];
 const FIXTURE_IDS: [&str; 4] =
     ["snapshot", "0f000000-0000-7000-8000-000000000001", "feed", "0f000000-0000-7000-8000-000000000002"];

@@ -437,7 +437,7 @@ async fn scan_before_the_first_commit_does_not_raise_the_restored_sequence_numbe
 
 #[tokio::test]
 async fn backup_of_all_databases_by_each_release_keeps_its_deleted_database() {
-    for name in ["backup-v3-3fea47d4", "backup-v4"] {
+    for name in ["backup-v3-3fea47d4", "backup-v4", "backup-v4-a86b05b0"] {
         let (cluster, location) =
             (start_cluster().await, resolve_repository_path("crates/kuroshio/tests/fixtures").join(name));
         let run_restore = async |arguments: &str| -> Json {

@@ -285,9 +285,15 @@ async fn token_of_a_repeated_incarnation_does_not_reach_the_copy_after_a_start_o
         if is_extended {
             run_json_command(&cluster, &backup).await;
         }
-        assert_token_is_listed(&cluster, &location, &other_token).await;
+        assert_token_is_listed(&cluster, &select_point(&location, is_extended), &other_token).await;
         assert!(can_read(&cluster, &own_token, "game").await);
     }
+}
+
+/// Returns the arguments after `--from`. An extension records the deletion of the repeated incarnation, after which `restore`
+/// refuses the end of the source.
+fn select_point(location: &str, is_extended: bool) -> String {
+    if is_extended { format!("{location} --sequence 1") } else { location.into() }
 }
 
 /// Runs `backup`, which is of all databases, until its end is later than the call.
@@ -329,7 +335,7 @@ async fn verify_imported_token(source: &str, is_extended: bool) {
     if is_extended {
         run_json_command(&cluster, &format!("backup {source} --to {location}")).await;
     }
-    assert_token_is_listed(&cluster, &location, &issued).await;
+    assert_token_is_listed(&cluster, &select_point(&location, is_extended), &issued).await;
 }
 
 #[tokio::test]

@@ -25,7 +25,7 @@ impl Deployment {
         read_json_file(self.resolve_path(path).as_ref()).unwrap()
     }
 
-    fn edit_json(&self, path: &str, edit: impl FnOnce(&mut serde_json::Value)) {
+    pub fn edit_json(&self, path: &str, edit: impl FnOnce(&mut serde_json::Value)) {
         let mut content = self.read_json(path);
         edit(&mut content);
         write_json_file(self.resolve_path(path).as_ref(), &content).unwrap();

@@ -31,6 +31,11 @@ pub fn assert_success(output: &Output) {
 impl Deployment {
     /// Founds a cluster with a node in each of `node_regions`. `plan_lines` are added to the plan.
     pub fn found_cluster(node_regions: &[&str], plan_lines: &str) -> Self {
+        Self::found_cluster_with_program(PROGRAM, node_regions, plan_lines)
+    }
+
+    /// Like [`Self::found_cluster`], with the `init` of `program`.
+    pub fn found_cluster_with_program(program: &str, node_regions: &[&str], plan_lines: &str) -> Self {
         let (base_port, port_reservation) = reserve_base_port();
         let mut plan = match node_regions.contains(&"west") {
             true => format!("regions = ['east', 'west']\nrtt_ms = [[0, 1], [1, 0]]\n{plan_lines}\n"),
@@ -49,13 +54,8 @@ impl Deployment {
         let [plan_path, output_directory] =
             ["plan.toml", "cluster"].map(|name| deployment.resolve_path(name));
         fs::write(&plan_path, plan).unwrap();
-        assert_success(&run_program(&[
-            "init",
-            "--plan",
-            &plan_path,
-            "--output-directory",
-            &output_directory,
-        ]));
+        let arguments = ["init", "--plan", &plan_path, "--output-directory", &output_directory];
+        assert_success(&Command::new(program).args(arguments).output().unwrap());
         let mut copy = Command::new("cp");
         copy.args(["-a", &deployment.resolve_path("cluster/nodes"), &deployment.resolve_path("machines")]);
         assert_success(&copy.output().unwrap());
@@ -114,6 +114,11 @@ impl Deployment {
     pub async fn wait_for_exit(&mut self, index: usize) -> bool {
         let process = self.processes[index].as_mut().unwrap();
         wait_until("the node ends", async || process.try_wait().unwrap()).await.success()
+    }
+
+    pub async fn kill_node(&mut self, index: usize) {
+        self.signal_node(index, Signal::KILL);
+        self.wait_for_exit(index).await;
     }
 
     /// Stops a node with SIGTERM.

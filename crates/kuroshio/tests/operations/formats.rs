@@ -25,14 +25,14 @@ use crate::common::{
 };
 use crate::deployment::{Deployment, assert_success};
 
-const FIXTURE_DIRECTORY: &str = "crates/kuroshio/tests/fixtures";
+pub const FIXTURE_DIRECTORY: &str = "crates/kuroshio/tests/fixtures";
 const FIXTURE_MANIFEST_NAME: &str = "MANIFEST-000005";
 const NODE_NAME: &str = "us-east-1";
 const GAME: &str = "/v1/databases/game";
 const RECREATED: &str = "/v1/databases/recreated";
 
 #[derive(Serialize, Deserialize)]
-struct Exchange {
+pub struct Exchange {
     token: String,
     method: String,
     path: String,
@@ -61,6 +61,17 @@ fn contains_json(actual: &Json, expected: &Json) -> bool {
         }
         _ => actual == expected,
     }
+}
+
+/// Sends the requests of `exchanges.json` in `directory` to `url`, and compares the replies with the recorded ones.
+pub async fn replay_exchanges(directory: &Path, url: &str) -> Vec<Exchange> {
+    let exchanges: Vec<Exchange> = read_json_file(&directory.join("exchanges.json")).unwrap();
+    for exchange in &exchanges {
+        let Exchange { path, reply: expected, .. } = exchange;
+        let actual = exchange.send_request(url).await;
+        assert!(contains_json(&actual, expected), "{path} returned {actual}, expected {expected}");
+    }
+    exchanges
 }
 
 /// Returns requests that write every kind of record, with keys and ids that contain `label`.
@@ -179,8 +190,16 @@ async fn write_fixture() {
     assert_success(&tar.current_dir(node_directory).output().unwrap());
 }
 
-/// Returns the directory of a node that listens on `base_port`, after `kuroshio migrate`.
+/// Like [`extract_unmigrated_fixture`], after `kuroshio migrate`.
 fn extract_fixture(archive_path: &Path, base_port: u16) -> TempDir {
+    let directory = extract_unmigrated_fixture(archive_path, base_port);
+    let config_path = directory.path().join("node.toml");
+    assert_success(&run_program(&["migrate", "--config", config_path.to_str().unwrap()]));
+    directory
+}
+
+/// Returns the directory of a node that listens on `base_port`.
+pub fn extract_unmigrated_fixture(archive_path: &Path, base_port: u16) -> TempDir {
     let directory = TempDir::new().unwrap();
     assert_success(
         &Command::new("tar").arg("-xzf").arg(archive_path).current_dir(&directory).output().unwrap(),
@@ -198,7 +217,6 @@ fn extract_fixture(archive_path: &Path, base_port: u16) -> TempDir {
     ] {
         fs::write(directory.path().join(name), text).unwrap();
     }
-    assert_success(&run_program(&["migrate", "--config", config_path.to_str().unwrap()]));
     directory
 }
 
@@ -240,12 +258,7 @@ async fn verify_fixture(archive_path: &Path, prepare_directory: impl FnOnce(&Pat
     let (mut node, url) = start_fixture(archive_path, &directory, base_port).await;
 
     // The writes are retries, and the read that follows them shows that none took effect again.
-    let mut exchanges: Vec<Exchange> = read_json_file(&directory.path().join("exchanges.json")).unwrap();
-    for exchange in &exchanges {
-        let Exchange { path, reply: expected, .. } = exchange;
-        let actual = exchange.send_request(&url).await;
-        assert!(contains_json(&actual, expected), "{path} returned {actual}, expected {expected}");
-    }
+    let mut exchanges = replay_exchanges(directory.path(), &url).await;
     let last_sequence =
         exchanges.iter().filter_map(|exchange| exchange.reply["sequence"].as_u64()).max().unwrap();
     exchanges[0].body["request_id"] = "after the upgrade".into();

@@ -4,6 +4,7 @@
 mod common;
 
 mod cluster_directory;
+mod cluster_fixture;
 mod configuration;
 mod database_ranking;
 mod deployment;
@@ -17,6 +18,7 @@ mod local_links;
 mod log_output;
 mod lost_quorum;
 mod memory;
+mod migration;
 mod outcome_records;
 mod power_loss;
 mod restart;
