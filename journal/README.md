@@ -66,6 +66,7 @@ fixed bug. [Their index](bugs/README.md) lists every file. See also the [bugs th
 - [Overload control at the gateway](decisions/overload-control.md)
 - [One path table](decisions/path-table.md)
 - [Rolling upgrades](decisions/rolling-upgrades.md)
+- [Deleting protocol 7, and the migration of a stopped cluster](decisions/migration.md)
 - [Slow nodes and silent leaders](decisions/slow-nodes.md)
 - [Hedging](decisions/hedging.md)
 - [Evaluation: overlay, row cache and parallelism](decisions/pipeline-evaluation.md)

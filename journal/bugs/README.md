@@ -76,7 +76,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A sudden load on one database is refused until its read replicas have loaded](open/sudden-reads-are-refused.md)
 - [A reply can take longer than 10 s during a large transfer between nodes](open/transfer-outlasts-request-timeout.md)
 - [A remote commit with `ttl_ms` takes three round trips on a region-survivable database](open/ttl-commit-takes-three-round-trips.md)
-- [`kuroshio verify` can pass a key part in its JSON form to the TypeScript SDK](open/verify-passes-json-key-part-to-sdk.md)
 
 ## Fixed
 
@@ -87,6 +86,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [An activated target stayed unreachable while its source was down](fixed/activated-move-needs-source.md)
 - [`add-node` failed in a directory that was restored from `founding.json`](fixed/add-node-needs-node-directories.md)
 - [An extreme round-trip time kept nodes from starting](fixed/add-region-rtt-crash-loop.md)
+- [`cluster add-region` said that one node suffices for databases](fixed/add-region-states-wrong-node-count.md)
 - [`backup --all` and `restore --all` never left a region that was cut off](fixed/all-databases-stay-in-cut-off-region.md)
 - [Compressed header lists took over 2 GiB without a token](fixed/anonymous-header-lists-memory.md)
 - [HTTP/2 streams without a token exhausted a node](fixed/anonymous-http2-streams-memory.md)
@@ -144,6 +144,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [`cluster confirm` did not wait for the comparison after a loss on a shard alone](fixed/confirmation-skips-comparison-after-shard-loss.md)
 - [A power loss undid a confirmed rotation](fixed/confirmed-rotation-not-durable.md)
 - [A control shard grew and shrank through four voters, so the loss of one zone ended it](fixed/control-shard-resizes-through-four-voters.md)
+- [A ranked set that was copied by `list` and `set` gave wrong ranks for equal scores](fixed/copied-ranked-set-misorders-ties.md)
 - [Commits were refused after wrong clocks were corrected](fixed/corrected-clocks-refuse-commits.md)
 - [One batch of counting reads delays the commits of the shard's other databases by seconds](fixed/counting-reads-delay-other-databases.md)
 - [TypeScript's `createToken` fails on a refused connection during a rolling restart, although two other gateways run](fixed/create-token-fails-during-rolling-restart.md)
@@ -779,6 +780,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [An import from a URL never finished while keys of the source expired](fixed/url-import-never-verifies-expiring-keys.md)
 - [A variable commit latency shrank a gateway's window to a small part of the capacity](fixed/variable-latency-collapses-window.md)
 - [`kuroshio verify` reported a violation for a range that it could not express in JSON](fixed/verify-formats-raw-range-bound.md)
+- [`kuroshio verify` passed a key part in its JSON form to the TypeScript SDK](fixed/verify-passes-json-key-part-to-sdk.md)
 - [`--keep-tokens` silently did nothing with a backup of format version 1](fixed/version-1-backup-ignores-keep-tokens.md)
 - [A voter's snapshot fills its disk](fixed/voter-snapshot-fills-disk.md)
 - [One waiting call retained its whole `Exchange` message](fixed/waiting-call-retains-message.md)

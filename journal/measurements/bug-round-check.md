@@ -63,7 +63,7 @@ These ran on `5c7db9d0`, which has that change of the readiness, at a load avera
 
 | Check | Result |
 |---|---|
-| `verify --duration-s 900`, with both Deno KV clients and the TypeScript SDK | **Failed** after 804 s, by [an invalid argument of its own driver](../bugs/open/verify-passes-json-key-part-to-sdk.md). Its 2,313,428 answered calls and 83 faults had no other violation |
+| `verify --duration-s 900`, with both Deno KV clients and the TypeScript SDK | **Failed** after 804 s, by [an invalid argument of its own driver](../bugs/fixed/verify-passes-json-key-part-to-sdk.md). Its 2,313,428 answered calls and 83 faults had no other violation |
 | The 128 reproductions of `3fea47d4` | 126 pass. `kn65` is a known issue. `edge-watch-retains-cancelled-requests` fails because workerd keeps a disconnected handler even without the SDK |
 | The 162 earlier reproductions | 156 pass. `kb22` and `kb23` are known issues, and three set-ups fail as at `3fea47d4`. `kb21-retry-storm` had 8 s without a commit at a load average above 100, which was not traced. It passed a second run at about 60, and one on `25bee8f3` |
 | `scripts/run-known-issues.py` | 32 of 34 show their bugs. `range-deletes-exceed-memory` and `follower-keeps-earlier-backup-running` did not |
