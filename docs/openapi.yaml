@@ -849,9 +849,30 @@ components:
       required: [request_id]
       properties:
         request_id: {$ref: "#/components/schemas/RequestId"}
+        rows: {type: object, maxProperties: 100, additionalProperties: {$ref: "#/components/schemas/Key"}, description: The keys that expressions read.}
+        parameters: {type: object, maxProperties: 255, additionalProperties: {}, description: The data that expressions read.}
+        let:
+          type: array
+          maxItems: 255
+          items: {type: array, minItems: 2, maxItems: 2, items: {type: string}}
+          description: Pairs of a name and an expression.
         checks: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/Check"}}
         mutations: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Mutation"}}
         read: {$ref: "#/components/schemas/ReadRequest", description: A strong read that follows the outcome.}
+
+    Expression: {type: string, maxLength: 1024, description: The subset of CEL that docs/reference/expressions.md describes.}
+    ComputedFields:
+      type: object
+      additionalProperties: false
+      description: A mutation has its value, amount or score either here or as a literal.
+      properties:
+        key_suffix: {$ref: "#/components/schemas/Expression"}
+        amount: {$ref: "#/components/schemas/Expression"}
+        score: {$ref: "#/components/schemas/Expression"}
+        int: {$ref: "#/components/schemas/Expression"}
+        string: {$ref: "#/components/schemas/Expression"}
+        json: {$ref: "#/components/schemas/Expression"}
+        copy: {type: string, description: The name of a row.}
 
     Check:
       oneOf:
@@ -861,6 +882,13 @@ components:
         - $ref: "#/components/schemas/AtMostCheck"
         - $ref: "#/components/schemas/RangeCheck"
         - $ref: "#/components/schemas/CountCheck"
+        - $ref: "#/components/schemas/ExpressionCheck"
+    ExpressionCheck:
+      type: object
+      additionalProperties: false
+      required: [expression]
+      properties:
+        expression: {$ref: "#/components/schemas/Expression"}
     VersionstampCheck:
       type: object
       additionalProperties: false
@@ -917,6 +945,7 @@ components:
         - $ref: "#/components/schemas/SetScoreMutation"
         - $ref: "#/components/schemas/RemoveScoreMutation"
         - $ref: "#/components/schemas/ClaimMutation"
+        - $ref: "#/components/schemas/ReturnMutation"
       discriminator:
         propertyName: op
         mapping:
@@ -934,15 +963,18 @@ components:
           set_score: "#/components/schemas/SetScoreMutation"
           remove_score: "#/components/schemas/RemoveScoreMutation"
           claim: "#/components/schemas/ClaimMutation"
+          return: "#/components/schemas/ReturnMutation"
     SetMutation:
       type: object
       additionalProperties: false
-      required: [op, key, value]
+      required: [op, key]
       properties:
         op: {type: string, enum: [set]}
         key: {$ref: "#/components/schemas/Key"}
         value: {$ref: "#/components/schemas/Value"}
         ttl_ms: {$ref: "#/components/schemas/TtlMs"}
+        if: {$ref: "#/components/schemas/Expression"}
+        compute: {$ref: "#/components/schemas/ComputedFields"}
     DeleteMutation:
       type: object
       additionalProperties: false
@@ -950,6 +982,8 @@ components:
       properties:
         op: {type: string, enum: [delete]}
         key: {$ref: "#/components/schemas/Key"}
+        if: {$ref: "#/components/schemas/Expression"}
+        compute: {$ref: "#/components/schemas/ComputedFields"}
     RangeMutation:
       type: object
       additionalProperties: false
@@ -957,10 +991,11 @@ components:
       properties:
         op: {type: string, enum: [delete_range, purge_range, erase]}
         range: {$ref: "#/components/schemas/Range", unevaluatedProperties: false}
+        if: {$ref: "#/components/schemas/Expression", description: Only for delete_range.}
     AddMutation:
       type: object
       additionalProperties: false
-      required: [op, key, amount]
+      required: [op, key]
       properties:
         op: {type: string, enum: [add]}
         key: {$ref: "#/components/schemas/Key"}
@@ -969,24 +1004,30 @@ components:
         max: {$ref: "#/components/schemas/LargeInteger"}
         clamp: {type: boolean, default: false}
         ttl_ms: {$ref: "#/components/schemas/TtlMs"}
+        if: {$ref: "#/components/schemas/Expression"}
+        compute: {$ref: "#/components/schemas/ComputedFields"}
     MinMaxMutation:
       type: object
       additionalProperties: false
-      required: [op, key, amount]
+      required: [op, key]
       properties:
         op: {type: string, enum: [min, max]}
         key: {$ref: "#/components/schemas/Key"}
         amount: {$ref: "#/components/schemas/LargeInteger"}
         ttl_ms: {$ref: "#/components/schemas/TtlMs"}
+        if: {$ref: "#/components/schemas/Expression"}
+        compute: {$ref: "#/components/schemas/ComputedFields"}
     PushMutation:
       type: object
       additionalProperties: false
-      required: [op, prefix, value]
+      required: [op, prefix]
       properties:
         op: {type: string, enum: [push]}
         prefix: {$ref: "#/components/schemas/Key"}
         value: {$ref: "#/components/schemas/Value"}
         ttl_ms: {$ref: "#/components/schemas/TtlMs"}
+        if: {$ref: "#/components/schemas/Expression"}
+        compute: {$ref: "#/components/schemas/ComputedFields"}
     PopMutation:
       type: object
       additionalProperties: false
@@ -997,6 +1038,8 @@ components:
         count: {type: integer, format: int64, minimum: 1, maximum: 1000}
         min_count: {type: integer, format: int64, minimum: 0, description: The default is count.}
         into: {$ref: "#/components/schemas/Key"}
+        if: {$ref: "#/components/schemas/Expression"}
+        compute: {$ref: "#/components/schemas/ComputedFields"}
     PatchMutation:
       type: object
       additionalProperties: false
@@ -1005,16 +1048,20 @@ components:
         op: {type: string, enum: [patch]}
         key: {$ref: "#/components/schemas/Key"}
         patch: {type: array, maxItems: 2000, items: {$ref: "#/components/schemas/PatchOperation"}}
+        if: {$ref: "#/components/schemas/Expression"}
+        compute: {$ref: "#/components/schemas/ComputedFields"}
     SetScoreMutation:
       type: object
       additionalProperties: false
-      required: [op, prefix, member, score]
+      required: [op, prefix, member]
       properties:
         op: {type: string, enum: [set_score]}
         prefix: {$ref: "#/components/schemas/Key"}
         member: {$ref: "#/components/schemas/KeyPart"}
         score: {$ref: "#/components/schemas/LargeInteger"}
         mode: {type: string, enum: [set, max, min, add], default: set}
+        if: {$ref: "#/components/schemas/Expression"}
+        compute: {$ref: "#/components/schemas/ComputedFields"}
     RemoveScoreMutation:
       type: object
       additionalProperties: false
@@ -1023,6 +1070,8 @@ components:
         op: {type: string, enum: [remove_score]}
         prefix: {$ref: "#/components/schemas/Key"}
         member: {$ref: "#/components/schemas/KeyPart"}
+        if: {$ref: "#/components/schemas/Expression"}
+        compute: {$ref: "#/components/schemas/ComputedFields"}
     ClaimMutation:
       type: object
       additionalProperties: false
@@ -1033,6 +1082,16 @@ components:
         count: {type: integer, format: int64, minimum: 1, maximum: 1000}
         min_count: {type: integer, format: int64, minimum: 0, description: The default is count.}
         lease_ms: {$ref: "#/components/schemas/TtlMs"}
+        if: {$ref: "#/components/schemas/Expression"}
+        compute: {$ref: "#/components/schemas/ComputedFields"}
+    ReturnMutation:
+      type: object
+      additionalProperties: false
+      required: [op, compute]
+      properties:
+        op: {type: string, enum: [return]}
+        if: {$ref: "#/components/schemas/Expression"}
+        compute: {$ref: "#/components/schemas/ComputedFields"}
 
     JsonPointer: {type: string, pattern: "^(/([^/~]|~[01])*)*$"}
     Decimal: {oneOf: [{type: number, format: double}, {type: string}], description: "A JSON number, or its text."}
@@ -1055,8 +1114,12 @@ components:
     ValueOperation:
       type: object
       additionalProperties: false
-      required: [op, path, value]
-      properties: {op: {type: string, enum: [add, replace, test]}, path: {$ref: "#/components/schemas/JsonPointer"}, value: {}}
+      required: [op, path]
+      properties:
+        op: {type: string, enum: [add, replace, test]}
+        path: {$ref: "#/components/schemas/JsonPointer"}
+        value: {}
+        compute: {$ref: "#/components/schemas/Expression", description: In place of the value of an add or replace.}
     RemoveOperation:
       type: object
       additionalProperties: false
@@ -1073,13 +1136,14 @@ components:
     IncrementOperation:
       type: object
       additionalProperties: false
-      required: [op, path, amount]
+      required: [op, path]
       properties:
         op: {type: string, enum: [increment]}
         path: {$ref: "#/components/schemas/JsonPointer"}
         amount: {$ref: "#/components/schemas/Decimal"}
         min: {$ref: "#/components/schemas/Decimal"}
         max: {$ref: "#/components/schemas/Decimal"}
+        compute: {$ref: "#/components/schemas/Expression", description: In place of amount.}
 
     Committed:
       type: object
@@ -1100,6 +1164,7 @@ components:
             additionalProperties: false
             properties:
               erased: {type: boolean, description: "Present and true if an erasure has removed the value, the score or some entries."}
+              skipped: {type: boolean, description: Present and true if the condition was false.}
               value: {$ref: "#/components/schemas/Value"}
               key: {$ref: "#/components/schemas/Key"}
               score: {$ref: "#/components/schemas/LargeInteger"}
@@ -1116,7 +1181,9 @@ components:
         reason:
           type: string
           enum: [check_failed, cancelled, type_mismatch, overflow, out_of_bounds, too_few_entries, quota_exceeded,
-                 result_too_large, key_exists, patch_failed]
+                 result_too_large, key_exists, patch_failed, expression_failed]
+        expression: {type: string, description: "With expression_failed, its path, such as mutations[0].if."}
+        error: {type: string, enum: [wrong_type, no_such_field, overflow, division_by_zero, too_large, invalid_operand]}
         mutation_index: {type: integer, format: int64}
         read: {$ref: "#/components/schemas/ReadReply"}
         read_error: {$ref: "#/components/schemas/Error"}

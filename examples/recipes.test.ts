@@ -74,7 +74,7 @@ test("trade", async () => {
   await connectLossy().commit(setup);
   const swapItems = (annItem: string, bobItem: string) =>
     tradeItems(game, { player: "ann", item: annItem }, { player: "bob", item: bobItem });
-  assert.equal(await expectTrips(2, () => swapItems("sword", "bow")), true);
+  assert.equal(await expectTrips(1, () => swapItems("sword", "bow")), true);
   assert.equal(await expectTrips(1, () => swapItems("bow", "sword")), true);
   assert.equal(await expectTrips(1, () => swapItems("bow", "sword")), false);
 

@@ -1,6 +1,6 @@
-/** Trade: 1 round trip if this client has the current values cached, otherwise 2. Both items move, or neither. */
+/** Trade: 1 round trip. Both items move, or neither. The home region copies their values, so nothing is read first. */
 
-import { CommitError, type Database } from "@kuroshio/client";
+import { BundleBuilder, cel, requireCommitted, type Database } from "@kuroshio/client";
 
 export interface Offer {
   player: string;
@@ -9,31 +9,20 @@ export interface Offer {
 
 /** Returns false if a player lacks the offered item, or already has the other one. A moved item has no TTL. */
 export async function tradeItems(game: Database, left: Offer, right: Offer): Promise<boolean> {
-  const sourceKeys = [
-    ["item", left.player, left.item],
-    ["item", right.player, right.item],
-  ] as const;
-  const targetKeys = [
-    ["item", right.player, left.item],
-    ["item", left.player, right.item],
-  ] as const;
-  try {
-    const { value } = await game.transact(async (transaction) => {
-      const [leftItem, rightItem, ...targets] = await transaction.getValues([...sourceKeys, ...targetKeys]);
-      if (leftItem === null || rightItem === null || targets.some((target) => target !== null)) return false;
-      for (const key of sourceKeys) transaction.deleteKey(key);
-      transaction.setValue(targetKeys[0], leftItem);
-      transaction.setValue(targetKeys[1], rightItem);
-      return true;
-    });
-    return value;
-  } catch (error) {
-    // After an outage, a cancellation tells whether the trade happened, and prevents it from happening later.
-    if (error instanceof CommitError && error.outcome.status === "unknown") {
-      const outcome = await game.cancel(error.outcome.requestId);
-      if (outcome.status === "committed") return true;
-      throw new CommitError(outcome);
-    }
-    throw error;
-  }
+  const bundle = new BundleBuilder()
+    .bindRow("left", ["item", left.player, left.item])
+    .bindRow("right", ["item", right.player, right.item])
+    .checkExpression(cel`left != null && right != null`)
+    .checkAbsent(["item", right.player, left.item])
+    .checkAbsent(["item", left.player, right.item])
+    .deleteKey(["item", left.player, left.item])
+    .deleteKey(["item", right.player, right.item])
+    .setValue(["item", right.player, left.item], { copy: "left" })
+    .setValue(["item", left.player, right.item], { copy: "right" });
+  let outcome = await game.commit(bundle);
+  // After an outage, a cancellation tells whether the trade happened, and prevents it from happening later.
+  if (outcome.status === "unknown") outcome = (await game.cancel(outcome.requestId)) as typeof outcome;
+  if (outcome.status === "not_committed" && outcome.reason === "check_failed") return false;
+  requireCommitted(outcome);
+  return true;
 }

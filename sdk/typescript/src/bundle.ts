@@ -1,10 +1,18 @@
 /** The bundle builder. It serializes each element at once, so later changes to an argument have no effect. */
 
-import { quoteString } from "./json.js";
+import {
+  Expression,
+  isComputedValue,
+  parseComputedValue,
+  parseExpression,
+  Scope,
+  type ComputedFields,
+  type ComputedValue,
+} from "./expression.js";
+import { quoteString, type JsonValue } from "./json.js";
 import {
   copyKey,
   copyRange,
-  encodeKey,
   encodePart,
   encodeRange,
   formatWireKey,
@@ -54,7 +62,34 @@ export interface ClaimOptions extends Pick<PopOptions, "minCount"> {
   leaseMs: number;
 }
 
+type Condition = Expression | undefined;
+
+interface ConditionOptions<If extends Condition = Condition> {
+  /** If it is false, the result is `{ skipped: true }`, and no other expression of the mutation is evaluated. */
+  if?: If;
+}
+
+export interface ComputeOptions<If extends Condition = Condition> extends ConditionOptions<If> {
+  /** A list of key parts, which follow the key or prefix. */
+  keySuffix?: Expression;
+}
+
 type NoResult = Record<string, never>;
+
+/** A builder with one more `Result`, which is skipped unless `If` holds. */
+type Extended<
+  Results extends MutationResult<Value>[],
+  Result extends MutationResult<Value>,
+  If = undefined,
+> = BundleBuilder<[...Results, If extends Expression ? Partial<Result> & { skipped?: true } : Result]>;
+
+type Returned<Computed> = Computed extends { int: Expression }
+  ? bigint
+  : Computed extends { string: Expression }
+    ? string
+    : Computed extends { json: Expression }
+      ? { json: JsonValue }
+      : Value;
 
 export interface CounterBounds {
   min?: bigint;
@@ -73,13 +108,23 @@ export interface BundleElement {
   isPush?: boolean;
 }
 
-const TTL_FIELDS = { ttlMs: parsePositive };
-const ADD_FIELDS = { min: parseSigned, max: parseSigned, clamp: parseBoolean, ...TTL_FIELDS };
+const CONDITION_FIELDS = { if: parseExpression };
+const COMPUTE_FIELDS = { ...CONDITION_FIELDS, keySuffix: parseExpression };
+const WRITE_FIELDS = { ttlMs: parsePositive, ...COMPUTE_FIELDS };
+const ADD_FIELDS = { min: parseSigned, max: parseSigned, clamp: parseBoolean, ...WRITE_FIELDS };
 const UNUSED_ENTRY_FIELDS = { value: () => undefined, expiresAtMs: () => undefined };
-const SCORE_FIELDS = { mode: createEnumParser<ScoreMode>("set", "max", "min", "add") };
+const SCORE_FIELDS = { mode: createEnumParser<ScoreMode>("set", "max", "min", "add"), ...COMPUTE_FIELDS };
 
-function formatMemberFields(prefix: Key, member: KeyPart): string {
-  return `"prefix":${formatWireKey("prefix", prefix)},"member":${JSON.stringify(encodePart("member", member))}`;
+function formatRangeFields(op: string, range: KeyRange): string {
+  return `"op":"${op}","range":${JSON.stringify(encodeRange("range", range))}`;
+}
+
+function formatPrefixFields(op: string, prefix: Key): string {
+  return `"op":"${op}","prefix":${formatWireKey("prefix", prefix)}`;
+}
+
+function formatMemberFields(op: string, prefix: Key, member: KeyPart): string {
+  return `${formatPrefixFields(op, prefix)},"member":${JSON.stringify(encodePart("member", member))}`;
 }
 
 /** Returns a comma and the field `name`, or nothing if `integer` is absent. */
@@ -87,11 +132,26 @@ function formatIntegerField(name: string, integer: bigint | undefined): string {
   return integer === undefined ? "" : `,"${name}":${JSON.stringify(encodeInteger(integer))}`;
 }
 
-function formatTtlField(options: TtlOptions | undefined): string {
-  return formatIntegerField("ttl_ms", parseOptions(options, TTL_FIELDS).ttlMs);
+/** A comma and the field of a literal operand, or else its expression. */
+interface Operand {
+  field: string;
+  /** The JSON text of a literal value. */
+  text?: string;
+  computed?: ComputedFields;
 }
 
-export function parseAddOptions(options: AddOptions | undefined): CounterBounds & { ttlMs?: bigint } {
+function formatValueOperand(value: Value | ComputedValue): Operand {
+  if (isComputedValue(value)) return { field: "", computed: parseComputedValue("value", value) };
+  const text = formatValue(value);
+  return { field: `,"value":${text}`, text };
+}
+
+function formatIntegerOperand(name: string, operand: Integer | Expression): Operand {
+  if (operand instanceof Expression) return { field: "", computed: { [name]: operand } };
+  return { field: `,"${name}":"${parseSigned(name, operand)}"` };
+}
+
+export function parseAddOptions(options: AddOptions | undefined): CounterBounds & ComputeOptions & { ttlMs?: bigint } {
   const fields = parseOptions(options, ADD_FIELDS);
   const { min, max, clamp } = fields;
   if (min !== undefined && max !== undefined && min > max) {
@@ -108,11 +168,13 @@ export function parseAddOptions(options: AddOptions | undefined): CounterBounds 
  * throws a `TypeError` or `RangeError` for an invalid argument. `Results` is the tuple of the results of a chain
  * of calls; to add mutations in separate statements, start with `new BundleBuilder<MutationResult[]>()`.
  */
-export class BundleBuilder<Results extends MutationResult[] = []> {
+export class BundleBuilder<Results extends MutationResult<Value>[] = []> {
   /** @internal */
   readonly checks: BundleElement[] = [];
   /** @internal */
   readonly mutations: BundleElement[] = [];
+  #scope?: Scope;
+  #allowsExpressions = true;
 
   constructor() {
     checkArgumentCount("BundleBuilder", arguments.length, 0);
@@ -167,92 +229,172 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
     );
   }
 
+  /** Requires that `expression` is true. */
+  checkExpression(expression: Expression): this {
+    checkArgumentCount("checkExpression", arguments.length, 1);
+    return this.#appendCheck(
+      `{"expression":${this.#getScope().formatSource(parseExpression("expression", expression))}}`,
+    );
+  }
+
+  /** Gives the value that `key` has before the bundle a `name`, for expressions. An absent key is `null`. */
+  bindRow(name: string, key: Key): this {
+    checkArgumentCount("bindRow", arguments.length, 2);
+    this.#getScope().bindRow(name, key);
+    return this;
+  }
+
+  /** Gives `value` a `name`, for expressions. An interpolation in `cel` needs none. */
+  bindParameter(name: string, value: JsonValue): this {
+    checkArgumentCount("bindParameter", arguments.length, 2);
+    this.#getScope().bindParameter(name, value);
+    return this;
+  }
+
+  /** Gives the value of `expression` a `name`, which later variables can use too. */
+  defineVariable(name: string, expression: Expression): this {
+    checkArgumentCount("defineVariable", arguments.length, 2);
+    this.#getScope().defineVariable(name, expression);
+    return this;
+  }
+
+  /** Writes nothing. The result is `value`. */
+  returnValue<Computed extends ComputedValue, If extends Condition = undefined>(
+    value: Computed,
+    options?: ConditionOptions<If>,
+  ): Extended<Results, { value: Returned<Computed> }, If> {
+    checkArgumentCount("returnValue", arguments.length, 2);
+    return this.#appendMutation(
+      '"op":"return"',
+      parseOptions(options, CONDITION_FIELDS),
+      parseComputedValue("value", value),
+    );
+  }
+
   /** Replaces the value and the TTL of `key`. */
-  setValue(key: Key, value: Value, options?: TtlOptions): BundleBuilder<[...Results, NoResult]> {
+  setValue<If extends Condition = undefined>(
+    key: Key,
+    value: Value | ComputedValue,
+    options?: TtlOptions & ComputeOptions<If>,
+  ): Extended<Results, NoResult, If> {
     checkArgumentCount("setValue", arguments.length, 3);
-    const [ttlField, valueText] = [formatTtlField(options), formatValue(value)];
-    return this.#appendKeyMutation("set", key, `${ttlField},"value":${valueText}`, valueText);
+    const [parsed, operand] = [parseOptions(options, WRITE_FIELDS), formatValueOperand(value)];
+    const fields = formatIntegerField("ttl_ms", parsed.ttlMs) + operand.field;
+    return this.#appendKeyMutation("set", key, fields, parsed, operand.computed, operand.text);
   }
 
-  deleteKey(key: Key): BundleBuilder<[...Results, NoResult]> {
-    checkArgumentCount("deleteKey", arguments.length, 1);
-    return this.#appendKeyMutation("delete", key, "", null);
+  deleteKey<If extends Condition = undefined>(key: Key, options?: ComputeOptions<If>): Extended<Results, NoResult, If> {
+    checkArgumentCount("deleteKey", arguments.length, 2);
+    return this.#appendKeyMutation("delete", key, "", parseOptions(options, COMPUTE_FIELDS), undefined, null);
   }
 
-  deleteRange(range: KeyRange): BundleBuilder<[...Results, NoResult]> {
-    checkArgumentCount("deleteRange", arguments.length, 1);
-    const deletedRange = copyRange("range", range);
-    const text = JSON.stringify({ op: "delete_range", range: encodeRange("range", deletedRange) });
-    return this.#appendMutation(text, { deletedRange });
+  deleteRange<If extends Condition = undefined>(
+    range: KeyRange,
+    options?: ConditionOptions<If>,
+  ): Extended<Results, NoResult, If> {
+    checkArgumentCount("deleteRange", arguments.length, 2);
+    const [deletedRange, parsed] = [copyRange("range", range), parseOptions(options, CONDITION_FIELDS)];
+    return this.#appendMutation(formatRangeFields("delete_range", deletedRange), parsed, undefined, { deletedRange });
   }
 
   /** Makes every key of `range` absent, however many there are. The feed and `sizeBytes` show their removal later. */
-  purgeRange(range: KeyRange): BundleBuilder<[...Results, NoResult]> {
+  purgeRange(range: KeyRange): Extended<Results, NoResult> {
     checkArgumentCount("purgeRange", arguments.length, 1);
-    return this.#appendMutation(JSON.stringify({ op: "purge_range", range: encodeRange("range", range) }));
+    return this.#appendMutation(formatRangeFields("purge_range", range), {});
   }
 
   /** Removes the values of `range` from the recorded outcomes of earlier bundles. It changes no key. */
-  eraseRange(range: KeyRange): BundleBuilder<[...Results, NoResult]> {
+  eraseRange(range: KeyRange): Extended<Results, NoResult> {
     checkArgumentCount("eraseRange", arguments.length, 1);
-    return this.#appendMutation(JSON.stringify({ op: "erase", range: encodeRange("range", range) }));
+    return this.#appendMutation(formatRangeFields("erase", range), {});
   }
 
   /** Adds `amount` to a counter, which is 0 if absent. The result is its new value. */
-  addToCounter(key: Key, amount: Integer, options?: AddOptions): BundleBuilder<[...Results, { value: bigint }]> {
+  addToCounter<If extends Condition = undefined>(
+    key: Key,
+    amount: Integer | Expression,
+    options?: AddOptions & ComputeOptions<If>,
+  ): Extended<Results, { value: bigint }, If> {
     checkArgumentCount("addToCounter", arguments.length, 3);
-    const { min, max, clamp, ttlMs } = parseAddOptions(options);
-    const bounds = formatIntegerField("min", min) + formatIntegerField("max", max);
-    const clampField = clamp === undefined ? "" : `,"clamp":${clamp}`;
-    return this.#appendCounter("add", key, amount, bounds + clampField + formatIntegerField("ttl_ms", ttlMs));
+    const parsed = parseAddOptions(options);
+    const bounds = formatIntegerField("min", parsed.min) + formatIntegerField("max", parsed.max);
+    const clampField = parsed.clamp === undefined ? "" : `,"clamp":${parsed.clamp}`;
+    return this.#appendCounter("add", key, amount, parsed, bounds + clampField);
   }
 
   /** Keeps the smaller of the counter and `amount`. An absent key takes `amount`. */
-  keepMinimum(key: Key, amount: Integer, options?: TtlOptions): BundleBuilder<[...Results, { value: bigint }]> {
+  keepMinimum<If extends Condition = undefined>(
+    key: Key,
+    amount: Integer | Expression,
+    options?: TtlOptions & ComputeOptions<If>,
+  ): Extended<Results, { value: bigint }, If> {
     checkArgumentCount("keepMinimum", arguments.length, 3);
-    return this.#appendCounter("min", key, amount, formatTtlField(options));
+    return this.#appendCounter("min", key, amount, parseOptions(options, WRITE_FIELDS));
   }
 
   /** Keeps the larger of the counter and `amount`. An absent key takes `amount`. */
-  keepMaximum(key: Key, amount: Integer, options?: TtlOptions): BundleBuilder<[...Results, { value: bigint }]> {
+  keepMaximum<If extends Condition = undefined>(
+    key: Key,
+    amount: Integer | Expression,
+    options?: TtlOptions & ComputeOptions<If>,
+  ): Extended<Results, { value: bigint }, If> {
     checkArgumentCount("keepMaximum", arguments.length, 3);
-    return this.#appendCounter("max", key, amount, formatTtlField(options));
+    return this.#appendCounter("max", key, amount, parseOptions(options, WRITE_FIELDS));
   }
 
   /** Sets a new key under `prefix` that sorts in commit order. The result is that key. */
-  pushValue(prefix: Key, value: Value, options?: TtlOptions): BundleBuilder<[...Results, { key: Key }]> {
+  pushValue<If extends Condition = undefined>(
+    prefix: Key,
+    value: Value | ComputedValue,
+    options?: TtlOptions & ComputeOptions<If>,
+  ): Extended<Results, { key: Key }, If> {
     checkArgumentCount("pushValue", arguments.length, 3);
-    const fields = `"op":"push","prefix":${formatWireKey("prefix", prefix)}${formatTtlField(options)}`;
-    return this.#appendMutation(`{${fields},"value":${formatValue(value)}}`, { isPush: true });
+    const [prefixFields, parsed] = [formatPrefixFields("push", prefix), parseOptions(options, WRITE_FIELDS)];
+    const { field, computed } = formatValueOperand(value);
+    const fields = prefixFields + formatIntegerField("ttl_ms", parsed.ttlMs) + field;
+    return this.#appendMutation(fields, parsed, computed, { isPush: true });
   }
 
   /** Removes the first `count` entries under `prefix`. The result is those entries. */
-  popEntries(prefix: Key, count: number, options?: PopOptions): BundleBuilder<[...Results, { entries: Entry[] }]> {
+  popEntries<If extends Condition = undefined>(
+    prefix: Key,
+    count: number,
+    options?: PopOptions & ComputeOptions<If>,
+  ): Extended<Results, { entries: Entry[] }, If> {
     checkArgumentCount("popEntries", arguments.length, 3);
     const maxCount = parsePositive("count", count);
-    const { minCount, into } = parseOptions(options, { minCount: createIntegerParser(0n, maxCount), into: encodeKey });
-    const counts = { count: encodeInteger(maxCount), min_count: encodeInteger(minCount) };
-    return this.#appendMutation(JSON.stringify({ op: "pop", prefix: encodeKey("prefix", prefix), ...counts, into }));
+    const parsed = parseOptions(options, {
+      minCount: createIntegerParser(0n, maxCount),
+      into: formatWireKey,
+      ...COMPUTE_FIELDS,
+    });
+    const counts = formatIntegerField("count", maxCount) + formatIntegerField("min_count", parsed.minCount);
+    const intoField = parsed.into ? `,"into":${parsed.into}` : "";
+    return this.#appendMutation(formatPrefixFields("pop", prefix) + counts + intoField, parsed);
   }
 
   /**
    * Leases `count` entries of the queue under `prefix`: first those whose lease has ended, then its first ones. The result
    * is those entries, under new keys outside `prefix`.
    */
-  claimEntries(prefix: Key, count: number, options: ClaimOptions): BundleBuilder<[...Results, { entries: Entry[] }]> {
+  claimEntries<If extends Condition = undefined>(
+    prefix: Key,
+    count: number,
+    options: ClaimOptions & ComputeOptions<If>,
+  ): Extended<Results, { entries: Entry[] }, If> {
     checkArgumentCount("claimEntries", arguments.length, 3);
     const maxCount = parsePositive("count", count);
-    const optionalFields = { minCount: createIntegerParser(0n, maxCount) };
-    const { leaseMs, minCount } = parseFields("options", options, { leaseMs: parsePositive }, optionalFields);
+    const optionalFields = { minCount: createIntegerParser(0n, maxCount), ...COMPUTE_FIELDS };
+    const parsed = parseFields("options", options, { leaseMs: parsePositive }, optionalFields);
     const fields =
       formatIntegerField("count", maxCount) +
-      formatIntegerField("lease_ms", leaseMs) +
-      formatIntegerField("min_count", minCount);
-    return this.#appendMutation(`{"op":"claim","prefix":${formatWireKey("prefix", prefix)}${fields}}`);
+      formatIntegerField("lease_ms", parsed.leaseMs) +
+      formatIntegerField("min_count", parsed.minCount);
+    return this.#appendMutation(formatPrefixFields("claim", prefix) + fields, parsed);
   }
 
   /** Removes a claimed `entry`. Its check fails if another claim has taken the entry. */
-  acknowledgeEntry(entry: Pick<Entry, "key" | "versionstamp">): BundleBuilder<[...Results, NoResult]> {
+  acknowledgeEntry(entry: Pick<Entry, "key" | "versionstamp">): Extended<Results, NoResult> {
     checkArgumentCount("acknowledgeEntry", arguments.length, 1);
     const { key, versionstamp } = parseFields(
       "entry",
@@ -264,38 +406,75 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
   }
 
   /** Changes the `json` value of `key`, and keeps its TTL. A missing key or path, a failed test or a bound rejects. */
-  patchDocument(key: Key, patch: readonly PatchOperation[]): BundleBuilder<[...Results, NoResult]> {
-    checkArgumentCount("patchDocument", arguments.length, 2);
-    const operations = formatPatchOperations("patch", patch).join(",");
-    return this.#appendKeyMutation("patch", key, `,"patch":[${operations}]`);
+  patchDocument<If extends Condition = undefined>(
+    key: Key,
+    patch: readonly PatchOperation[],
+    options?: ComputeOptions<If>,
+  ): Extended<Results, NoResult, If> {
+    checkArgumentCount("patchDocument", arguments.length, 3);
+    const [operations, keyText] = [formatPatchOperations("patch", patch), formatWireKey("key", key)];
+    const parsed = parseOptions(options, COMPUTE_FIELDS);
+    const texts = operations.map(
+      ({ fields, operand }) => `{${fields}${this.#formatExpressionField("compute", operand)}}`,
+    );
+    return this.#appendMutation(`"op":"patch","key":${keyText},"patch":[${texts.join()}]`, parsed, undefined, {
+      key: keyText,
+    });
   }
 
   /** Submits `score` for `member` of the ranked set under `prefix`. The result is the member's resulting score. */
-  setScore(
+  setScore<If extends Condition = undefined>(
     prefix: Key,
     member: KeyPart,
-    score: Integer,
-    options?: { mode?: ScoreMode },
-  ): BundleBuilder<[...Results, { score: bigint }]> {
+    score: Integer | Expression,
+    options?: { mode?: ScoreMode } & ComputeOptions<If>,
+  ): Extended<Results, { score: bigint }, If> {
     checkArgumentCount("setScore", arguments.length, 4);
-    const { mode = "set" } = parseOptions(options, SCORE_FIELDS);
-    const fields = `${formatMemberFields(prefix, member)},"score":"${parseSigned("score", score)}"`;
-    return this.#appendMutation(`{"op":"set_score",${fields},"mode":"${mode}"}`);
+    const [parsed, memberFields] = [
+      parseOptions(options, SCORE_FIELDS),
+      formatMemberFields("set_score", prefix, member),
+    ];
+    const { field, computed } = formatIntegerOperand("score", score);
+    return this.#appendMutation(`${memberFields}${field},"mode":"${parsed.mode ?? "set"}"`, parsed, computed);
   }
 
   /** Removes `member` from the ranked set under `prefix`, if it is there. */
-  removeScore(prefix: Key, member: KeyPart): BundleBuilder<[...Results, NoResult]> {
-    checkArgumentCount("removeScore", arguments.length, 2);
-    return this.#appendMutation(`{"op":"remove_score",${formatMemberFields(prefix, member)}}`);
+  removeScore<If extends Condition = undefined>(
+    prefix: Key,
+    member: KeyPart,
+    options?: ComputeOptions<If>,
+  ): Extended<Results, NoResult, If> {
+    checkArgumentCount("removeScore", arguments.length, 3);
+    return this.#appendMutation(
+      formatMemberFields("remove_score", prefix, member),
+      parseOptions(options, COMPUTE_FIELDS),
+    );
   }
 
   /** Returns the JSON body of a commit of this bundle. */
   formatRequest(requestId: string): string {
     checkArgumentCount("formatRequest", arguments.length, 1);
-    const idText = quoteString(parseString("requestId", requestId));
+    const [idText, scope] = [quoteString(parseString("requestId", requestId)), this.#scope?.formatFields()];
     const [checks, mutations] = [this.checks, this.mutations].map((list) => list.map(({ text }) => text).join(","));
     // Unlike a concatenation, `join` returns one flat string, so a call in flight keeps none of the parts alive.
-    return ['{"request_id":', idText, ',"checks":[', checks, '],"mutations":[', mutations, "]}"].join("");
+    return ['{"request_id":', idText, scope, ',"checks":[', checks, '],"mutations":[', mutations, "]}"].join("");
+  }
+
+  /** @internal */
+  forbidExpressions(): this {
+    this.#allowsExpressions = false;
+    return this;
+  }
+
+  #getScope(): Scope {
+    if (!this.#allowsExpressions)
+      throw new TypeError("transact takes no expressions, expected them in a BundleBuilder");
+    return (this.#scope ??= new Scope());
+  }
+
+  /** Returns a comma and the field `name`, or nothing if `expression` is absent. */
+  #formatExpressionField(name: string, expression: Expression | undefined): string {
+    return expression ? `,"${name}":${this.#getScope().formatSource(expression)}` : "";
   }
 
   #appendCheck(text: string, key?: string): this {
@@ -308,21 +487,44 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
     return this.#appendCheck(`{"key":${keyText},${condition}}`, keyText);
   }
 
-  #appendCounter(op: string, key: Key, amount: Integer, optionFields: string) {
-    const fields = `,"amount":"${parseSigned("amount", amount)}"${optionFields}`;
-    return this.#appendKeyMutation<{ value: bigint }>(op, key, fields);
+  #appendCounter<Builder>(
+    op: string,
+    key: Key,
+    amount: Integer | Expression,
+    options: ComputeOptions & { ttlMs?: bigint },
+    boundFields = "",
+  ): Builder {
+    const { field, computed } = formatIntegerOperand("amount", amount);
+    const fields = field + boundFields + formatIntegerField("ttl_ms", options.ttlMs);
+    return this.#appendKeyMutation(op, key, fields, options, computed);
   }
 
-  #appendKeyMutation<Result extends MutationResult>(op: string, key: Key, fields: string, value?: string | null) {
+  #appendKeyMutation<Builder>(
+    op: string,
+    key: Key,
+    fields: string,
+    options: ComputeOptions,
+    computed?: ComputedFields,
+    value?: string | null,
+  ): Builder {
     const keyText = formatWireKey("key", key);
-    return this.#appendMutation<Result>(`{"op":"${op}","key":${keyText}${fields}}`, { key: keyText, value });
+    return this.#appendMutation(`"op":"${op}","key":${keyText}${fields}`, options, computed, { key: keyText, value });
   }
 
-  #appendMutation<Result extends MutationResult>(
-    text: string,
+  /** `effect` is that of the mutation with only its literal `fields`. The caller's return type determines `Builder`. */
+  #appendMutation<Builder>(
+    fields: string,
+    { if: condition, keySuffix }: ComputeOptions,
+    computed?: ComputedFields,
     effect?: Omit<BundleElement, "text">,
-  ): BundleBuilder<[...Results, Result]> {
-    this.mutations.push({ text, ...effect });
-    return this as BundleBuilder<MutationResult[]> as BundleBuilder<[...Results, Result]>;
+  ): Builder {
+    if (condition || keySuffix || computed) {
+      const expressions = Object.entries({ key_suffix: keySuffix, ...computed });
+      const computeFields = expressions.map(([name, expression]) => this.#formatExpressionField(name, expression));
+      fields += `${this.#formatExpressionField("if", condition)},"compute":{${computeFields.join("").slice(1)}}`;
+      effect = undefined;
+    }
+    this.mutations.push({ text: `{${fields}}`, ...effect });
+    return this as unknown as Builder;
   }
 }

@@ -52,7 +52,7 @@ import {
   parseTotalLimit,
   parseUnsigned,
 } from "./validation.js";
-import type { Entry, WireInteger } from "./value.js";
+import type { Entry, Value, WireInteger } from "./value.js";
 
 const LIST_PAGE_ENTRY_COUNT = 1000;
 /** A larger call is sent alone, because it would delay the others of a batch. */
@@ -168,7 +168,7 @@ export class Database {
   }
 
   /** Commits `bundle`, or returns the recorded outcome of `requestId`. A failure is an outcome, not an exception. */
-  async commit<Results extends MutationResult[]>(
+  async commit<Results extends MutationResult<Value>[]>(
     bundle: BundleBuilder<Results>,
     requestId: string = generateRequestId(),
   ): Promise<CommitOutcome<Results>> {
@@ -184,7 +184,7 @@ export class Database {
    * Like `commit`, and performs the strong read `request` after the outcome, in the same round trip. The read follows a
    * rejection too. It is no part of the bundle, so a retry reads again.
    */
-  async commitAndRead<Results extends MutationResult[]>(
+  async commitAndRead<Results extends MutationResult<Value>[]>(
     bundle: BundleBuilder<Results>,
     request: Omit<ReadRequest, "consistency" | "minSequence">,
     requestId: string = generateRequestId(),

@@ -10,12 +10,20 @@ export type {
   TokenDefinition,
   TokenRecord,
 } from "./admin.js";
-export { BundleBuilder, type AddOptions, type ClaimOptions, type PopOptions, type TtlOptions } from "./bundle.js";
+export {
+  BundleBuilder,
+  type AddOptions,
+  type ClaimOptions,
+  type ComputeOptions,
+  type PopOptions,
+  type TtlOptions,
+} from "./bundle.js";
 export { Client } from "./client.js";
 export type { ClientConfig } from "./config.js";
 export type { ChangesOptions, Database, ListOptions } from "./database.js";
 export type { ClientMetrics } from "./dispatcher.js";
 export { RequestError, type ErrorReason, type RefusalReason } from "./errors.js";
+export { cel, type ComputedValue, type Expression } from "./expression.js";
 export type { WatchOptions } from "./feed.js";
 export type { JsonValue } from "./json.js";
 export { compareKeys, type Key, type KeyPart, type KeyRange } from "./key.js";

@@ -4,14 +4,27 @@ import type { ErrorReason, RefusalReason, RequestError } from "./errors.js";
 import { decodeKey, type Key, type WireKey } from "./key.js";
 import type { ReadResult } from "./read.js";
 import { createEnumParser } from "./validation.js";
-import { decodeEntry, decodeValue, type Entry, type WireEntry, type WireInteger, type WireValue } from "./value.js";
+import {
+  decodeEntry,
+  decodeValue,
+  type Entry,
+  type Value,
+  type WireEntry,
+  type WireInteger,
+  type WireValue,
+} from "./value.js";
 
-/** What one mutation returned: `value` for a counter, `key` for a push, `score` for a score, and `entries` for a pop. */
-export interface MutationResult {
-  value?: bigint;
+/**
+ * What one mutation returned: `value` for a counter or a return, `key` for a push, `score` for a score, and `entries` for
+ * a pop. If a bundle returns other values than integers, use `MutationResult<Value>`.
+ */
+export interface MutationResult<Returned extends Value = bigint> {
+  value?: Returned;
   key?: Key;
   entries?: Entry[];
   score?: bigint;
+  /** The condition `if` was false. */
+  skipped?: true;
   /** An erasure has removed `value`, `score` or some of `entries`. Only a retry or a lookup can show this. */
   erased?: true;
 }
@@ -42,15 +55,20 @@ export interface Rejected {
     | "too_few_entries"
     | "key_exists"
     | "patch_failed"
+    | "expression_failed"
     | "quota_exceeded"
     | "result_too_large";
   sequence: bigint;
   timeMs: number;
-  /** Every failed check, with the key's current entry; `null` for an absent key, a range or an `erased` entry. */
+  /** Every failed check, with the key's current entry; `null` for an absent key, a range, an expression or an `erased` entry. */
   failedChecks: { index: number; entry: Entry | null; erased?: true }[];
   /** Set if one of `failedChecks` is `erased`. */
   erased?: true;
   mutationIndex?: number;
+  /** With `expression_failed`, the path of the expression in the JSON form, such as `mutations[0].compute.amount`. */
+  expression?: string;
+  /** With `expression_failed`, the reason that it has no value. */
+  error?: "wrong_type" | "no_such_field" | "overflow" | "division_by_zero" | "too_large" | "invalid_operand";
 }
 
 /** The bundle violates a constant of the protocol. */
@@ -86,12 +104,21 @@ export type WireOutcome = { sequence: WireInteger; time_ms: number; erased?: tru
   | {
       status: "committed";
       versionstamp: string;
-      results: { value?: WireValue; key?: WireKey; entries?: WireEntry[]; score?: WireInteger; erased?: true }[];
+      results: {
+        value?: WireValue;
+        key?: WireKey;
+        entries?: WireEntry[];
+        score?: WireInteger;
+        skipped?: true;
+        erased?: true;
+      }[];
     }
   | {
       status: "not_committed";
       reason: Rejected["reason"];
       mutation_index?: number;
+      expression?: string;
+      error?: Rejected["error"];
       failed_checks: { index: number; entry: WireEntry | null; erased?: true }[];
     }
 );
@@ -107,7 +134,8 @@ function decodeRecordedFields(requestId: string, reply: WireOutcome): Committed 
   const timeMs = reply.time_ms;
   switch (reply.status) {
     case "committed": {
-      const results = reply.results.map(({ value, key, entries, score, erased }): MutationResult => {
+      const results = reply.results.map(({ value, key, entries, score, skipped, erased }): MutationResult => {
+        if (skipped) return { skipped };
         if (erased) return entries ? { entries: entries.map(decodeEntry), erased } : { erased };
         if (score !== undefined) return { score: BigInt(score) };
         if (value) return { value: decodeValue(value) as bigint };
@@ -119,8 +147,9 @@ function decodeRecordedFields(requestId: string, reply: WireOutcome): Committed 
       const failedChecks = reply.failed_checks.map(({ index, entry, erased }) =>
         erased ? { index, entry: null, erased } : { index, entry: entry && decodeEntry(entry) },
       );
-      const mutationIndex = reply.mutation_index;
-      return { status: reply.status, reason: reply.reason, requestId, sequence, timeMs, failedChecks, mutationIndex };
+      const { status, reason, mutation_index: mutationIndex, expression, error } = reply;
+      const rejection = { status, reason, requestId, sequence, timeMs, failedChecks, mutationIndex };
+      return expression ? { ...rejection, expression, error } : rejection;
     }
     default:
       throw new TypeError("status is neither committed nor not_committed");
@@ -145,7 +174,10 @@ export class CommitError extends Error {
   override readonly name = "CommitError";
 
   constructor(readonly outcome: Rejected | Invalid | Unknown) {
-    const detail = "message" in outcome ? `: ${outcome.message}` : "";
-    super(`request ${outcome.requestId} is ${outcome.status} with reason ${outcome.reason}${detail}`);
+    const detail =
+      "message" in outcome ? outcome.message : outcome.error && `${outcome.expression} has ${outcome.error}`;
+    super(
+      `request ${outcome.requestId} is ${outcome.status} with reason ${outcome.reason}${detail ? `: ${detail}` : ""}`,
+    );
   }
 }

@@ -4,7 +4,7 @@ import { pathToFileURL } from "node:url";
 import { chooseElement, config, decodeBase64, encodeBase64, formatKeyPart, serveCommands } from "./protocol.mjs";
 
 const modulePath = createRequire(`${config.packageDirectory}/`).resolve("@kuroshio/client");
-const { BundleBuilder, Client, CommitError, RequestError, TooManyConflictsError } = await import(
+const { BundleBuilder, cel, Client, CommitError, RequestError, TooManyConflictsError } = await import(
   pathToFileURL(modulePath)
 );
 
@@ -80,8 +80,24 @@ function formatError(error) {
   return formatResult({ ...error, message: error.message });
 }
 
-function appendCheck(bundle, { key, versionstamp, equals, at_least, at_most, range, count_at_most }) {
-  if (range) bundle.checkCountAtMost(range, count_at_most);
+const parseExpression = (source) => source && cel({ raw: [source] });
+
+/** Returns the value, amount or score of `mutation` in the form of the SDK. */
+function parseOperand({ value, amount, score, compute: { int, string, json, copy, ...computed } = {} }) {
+  const [type, source] = Object.entries({ int, string, json }).find(([, source]) => source) ?? [];
+  if (type || copy) return type ? { [type]: parseExpression(source) } : { copy };
+  if (value) return parseValue(value);
+  return parseExpression(computed.amount ?? computed.score) ?? BigInt(amount ?? score);
+}
+
+function parsePatchOperation({ compute, ...operation }) {
+  const name = operation.op === "increment" ? "amount" : "value";
+  return compute ? { ...operation, [name]: parseExpression(compute) } : operation;
+}
+
+function appendCheck(bundle, { expression, key, versionstamp, equals, at_least, at_most, range, count_at_most }) {
+  if (expression) bundle.checkExpression(parseExpression(expression));
+  else if (range) bundle.checkCountAtMost(range, count_at_most);
   else if (equals) bundle.checkEquals(key, parseValue(equals));
   else if (at_least !== undefined) bundle.checkAtLeast(key, at_least);
   else if (at_most !== undefined) bundle.checkAtMost(key, at_most);
@@ -90,21 +106,34 @@ function appendCheck(bundle, { key, versionstamp, equals, at_least, at_most, ran
 
 /** `target` is a bundle or a transaction. */
 function appendMutation(target, mutation) {
-  const { op, key, range, prefix, value, amount, min, max, clamp, count, min_count, into, ttl_ms } = mutation;
-  const fields = Object.entries({ min, max, clamp, into, minCount: min_count, ttlMs: ttl_ms });
+  const { op, key, range, prefix, member, mode, min, max, clamp, count, min_count, into, ttl_ms } = mutation;
+  const fields = Object.entries({
+    min,
+    max,
+    clamp,
+    into,
+    mode,
+    minCount: min_count,
+    ttlMs: ttl_ms,
+    if: parseExpression(mutation.if),
+    keySuffix: parseExpression(mutation.compute?.key_suffix),
+  });
   const options = Object.fromEntries(fields.filter(([, field]) => field !== undefined && field !== null));
-  if (op === "set") target.setValue(key, parseValue(value), options);
-  else if (op === "delete") target.deleteKey(key);
-  else if (op === "delete_range") target.deleteRange(range);
+  // The deletions of a transaction take no options.
+  const conditions = target instanceof BundleBuilder ? [options] : [];
+  if (op === "set") target.setValue(key, parseOperand(mutation), options);
+  else if (op === "delete") target.deleteKey(key, ...conditions);
+  else if (op === "delete_range") target.deleteRange(range, ...conditions);
+  else if (op === "return") target.returnValue(parseOperand(mutation), options);
   else if (op === "purge_range") target.purgeRange(range);
   else if (op === "erase") target.eraseRange(range);
-  else if (op === "add") target.addToCounter(key, BigInt(amount), options);
-  else if (op === "min") target.keepMinimum(key, BigInt(amount), options);
-  else if (op === "max") target.keepMaximum(key, BigInt(amount), options);
-  else if (op === "push") target.pushValue(prefix, parseValue(value), options);
-  else if (op === "patch") target.patchDocument(key, mutation.patch);
-  else if (op === "set_score") target.setScore(prefix, mutation.member, mutation.score, { mode: mutation.mode });
-  else if (op === "remove_score") target.removeScore(prefix, mutation.member);
+  else if (op === "add") target.addToCounter(key, parseOperand(mutation), options);
+  else if (op === "min") target.keepMinimum(key, parseOperand(mutation), options);
+  else if (op === "max") target.keepMaximum(key, parseOperand(mutation), options);
+  else if (op === "push") target.pushValue(prefix, parseOperand(mutation), options);
+  else if (op === "patch") target.patchDocument(key, mutation.patch.map(parsePatchOperation), options);
+  else if (op === "set_score") target.setScore(prefix, member, parseOperand(mutation), options);
+  else if (op === "remove_score") target.removeScore(prefix, member, options);
   else if (op === "claim") target.claimEntries(prefix, count, { ...options, leaseMs: mutation.lease_ms });
   else target.popEntries(prefix, count, options);
 }
@@ -133,8 +162,11 @@ async function runTransaction(database, { keys, ranges, mutations }) {
 }
 
 await serveCommands({
-  commit({ database, request_id, checks, mutations, read }) {
+  commit({ database, request_id, rows = {}, parameters = {}, let: definitions = [], checks, mutations, read }) {
     const bundle = new BundleBuilder();
+    for (const [name, key] of Object.entries(rows)) bundle.bindRow(name, parseKey(key));
+    for (const [name, value] of Object.entries(parameters)) bundle.bindParameter(name, value);
+    for (const [name, source] of definitions) bundle.defineVariable(name, parseExpression(source));
     for (const check of checks) appendCheck(bundle, check);
     for (const mutation of mutations) appendMutation(bundle, mutation);
     if (read) return getDatabase(database).commitAndRead(bundle, parseRead(read), request_id).then(formatResult);

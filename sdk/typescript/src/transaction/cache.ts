@@ -8,7 +8,7 @@ import type { BundleBuilder } from "../bundle.js";
 import { containsKey } from "../key.js";
 import type { CommitOutcome, MutationResult } from "../outcome.js";
 import type { FormattedRead, ReadResult } from "../read.js";
-import { formatCounter, formatValue, type Entry } from "../value.js";
+import { formatCounter, formatValue, type Entry, type Value } from "../value.js";
 import { formatKey, parseKey, parseValue, type KeyText, type ValueText } from "./text.js";
 
 /** An estimate of the memory of an item besides its key and value. */
@@ -34,7 +34,7 @@ export function convertToState(entry: Entry | null | undefined): KeyState {
   return entry ? { value: formatValue(entry.value, { isParsed: true }), versionstamp: entry.versionstamp } : null;
 }
 
-function listEffects({ checks, mutations }: BundleBuilder<MutationResult[]>): Map<KeyText, Effect> {
+function listEffects({ checks, mutations }: BundleBuilder<MutationResult<Value>[]>): Map<KeyText, Effect> {
   const effects = new Map<KeyText, Effect>();
   for (const [index, { key, value = index, deletedRange, isPush }] of mutations.entries()) {
     if (key) {
@@ -99,7 +99,7 @@ export class ValueCache {
   }
 
   /** Returns the function that stores the outcome of a commit that starts now, unless the cache is disabled. */
-  prepareCommit(databaseName: string, bundle: BundleBuilder<MutationResult[]>) {
+  prepareCommit(databaseName: string, bundle: BundleBuilder<MutationResult<Value>[]>) {
     if (this.capacityBytes === 0) return undefined;
     const [startIndex, effects] = [this.#insertionCount, listEffects(bundle)];
     const checkedKeys = bundle.checks.map(({ key }) => key);
