@@ -32,6 +32,10 @@ enum Transaction {
     Add,
     Purchase,
     Queue,
+    /// A bid that refunds the previous bidder, with expressions, or with the literal keys and amounts that it computes.
+    Bid {
+        has_expressions: bool,
+    },
 }
 
 #[derive(Clone)]
@@ -141,12 +145,58 @@ impl Leader {
     }
 }
 
-fn build_bundle(transaction: Transaction, key_index: u32, request_index: u64) -> Bundle {
+/// `price` is one more than that of the previous bid.
+fn build_bid(has_expressions: bool, [previous_bidder, bidder]: [u32; 2], price: i64) -> Bundle {
+    let build_add = |key, amount| Mutation::Counter {
+        key,
+        operation: CounterOperation::Add(amount, Bounds::default()),
+        expiry: None,
+    };
+    let lot = key!["lot", 1];
+    if price == 0 {
+        let value = Value::from_json_text(&format!(
+            r#"{{"bidder":{bidder},"ends_at_ms":{},"price":0}}"#,
+            2 * START_MS
+        ));
+        return Bundle {
+            checks: Vec::new(),
+            mutations: vec![Mutation::Set { key: lot, value: value.unwrap(), expiry: None }],
+        };
+    }
+    let operations = [("/price", price), ("/bidder", bidder.into())]
+        .map(|(path, value)| PatchOperation::new(path, PatchAction::Replace(value.into())));
+    let mut mutations = vec![
+        build_add(key!["gold", previous_bidder], price - 1),
+        build_add(key!["gold", bidder], -price),
+        Mutation::Patch { key: lot.clone(), operations: operations.into() },
+    ];
+    if !has_expressions {
+        return Bundle { checks: Vec::new(), mutations };
+    }
+    let fields =
+        [(ComputedField::KeySuffix, "[lot.bidder]".into()), (ComputedField::Amount, "lot.price".into())];
+    mutations[0] = build_add(key!["gold"], 0).attach_expressions(Some("lot.bidder != null".into()), fields);
+    let checks = ["price > lot.price", "time_ms < lot.ends_at_ms"]
+        .map(|source| Check::Expression(source.into()))
+        .into();
+    let (rows, parameters) = (vec![("lot".into(), lot)], vec![("price".into(), price.into())]);
+    Bundle { checks, mutations }.attach_scope(Scope { rows, parameters, definitions: Vec::new() })
+}
+
+/// `request_index` counts the requests of both passes.
+fn build_bundle(
+    transaction: Transaction,
+    [previous_key_index, key_index]: [u32; 2],
+    request_index: u64,
+) -> Bundle {
     let value = Value::Bytes(vec![request_index as u8; 200].into());
     let operation = CounterOperation::Add(-1, Bounds::default());
     let add = Mutation::Counter { key: key!["c", key_index], operation, expiry: None };
     match transaction {
         Transaction::Add => Bundle { checks: Vec::new(), mutations: vec![add] },
+        Transaction::Bid { has_expressions } => {
+            build_bid(has_expressions, [previous_key_index, key_index], request_index as i64)
+        }
         Transaction::Purchase => Bundle {
             checks: vec![Check::Counter {
                 key: key!["c", key_index],
@@ -194,7 +244,7 @@ fn run_workload(workload: &Workload) {
     let databases = Zipf::new(workload.database_count as f64, 1.0).unwrap();
     let iteration_us = workload.iteration_request_count * 1_000_000 / workload.rate_per_s;
     // The first pass writes every key of the first database and warms the caches; the second is reported.
-    let mut fetched_key_count = 0;
+    let (mut fetched_key_count, mut previous_key_index) = (0, 0);
     for is_warm_up in [true, false] {
         leader.totals = Totals::default();
         fetched_key_count = leader.pipeline.get_metrics().fetched_key_count;
@@ -207,10 +257,16 @@ fn run_workload(workload: &Workload) {
                 };
                 let id_time_ms = leader.get_now().wall_ms - [1, 15, 40, 75][random.random_range(0..4)];
                 let id = RequestId::from_time(id_time_ms, &random.random());
-                let bundle = build_bundle(workload.transaction, key_index, index);
+                let key_indexes = [std::mem::replace(&mut previous_key_index, key_index), key_index];
+                let bundle = build_bundle(
+                    workload.transaction,
+                    key_indexes,
+                    if is_warm_up { index } else { 1_000_000 + index },
+                );
+                let mut operation = Operation::new_commit(id, bundle);
+                kuroshio_expression::compile_operation(&mut operation).unwrap();
                 // The round trip gives the operation the memory layout that a decoded request has.
-                let operation =
-                    codec::decode_shared(&codec::encode(&Operation::new_commit(id, bundle))).unwrap();
+                let operation = codec::decode_shared(&codec::encode(&operation)).unwrap();
                 (get_database(random.sample(databases) as u64 - 1), operation)
             });
             let requests = requests.collect();
@@ -220,6 +276,7 @@ fn run_workload(workload: &Workload) {
     }
 
     let Totals { event_loop, jobs, applier, store_key_count, entry_bytes, reply_count } = leader.totals;
+    assert_eq!(leader.pipeline.get_metrics().rejected_bundle_count, 0, "every bundle must commit");
     let fetched_key_count = leader.pipeline.get_metrics().fetched_key_count - fetched_key_count;
     let [loop_us, job_us, applier_us] =
         [event_loop, jobs, applier].map(|time| time.as_secs_f64() * 1e6 / reply_count as f64);
@@ -252,6 +309,14 @@ fn main() {
     let large_batches =
         Workload { name: "purchase 1000 serial", iteration_request_count: 1000, ..purchase.clone() };
     let parallel = PipelineConfig::default();
+    let build_bids = |name, has_expressions, cache_bytes| Workload {
+        name,
+        transaction: Transaction::Bid { has_expressions },
+        rate_per_s: 100_000,
+        key_count: 100_000,
+        cache_bytes,
+        ..hot_key.clone()
+    };
     let workloads = [
         hot_key.clone(),
         Workload {
@@ -266,7 +331,11 @@ fn main() {
         Workload { name: "purchase 1000 parallel", config: parallel, ..large_batches },
         Workload { name: "purchase, 128 MiB cache", cache_bytes: 128 << 20, ..purchase.clone() },
         Workload { name: "purchase, no cache", cache_bytes: 0, ..purchase.clone() },
-        Workload { name: "queue", transaction: Transaction::Queue, rate_per_s: 100_000, ..hot_key },
+        build_bids("literal bid", false, 1 << 30),
+        build_bids("bid", true, 1 << 30),
+        build_bids("literal bid, no cache", false, 0),
+        build_bids("bid, no cache", true, 0),
+        Workload { name: "queue", transaction: Transaction::Queue, rate_per_s: 100_000, ..hot_key.clone() },
         Workload {
             name: "2,000 databases",
             rate_per_s: 10_000,

@@ -65,6 +65,8 @@ pub(crate) struct Request {
     pub id: RequestId,
     /// `None` for a cancellation.
     pub bundle_hash: Option<BundleHash>,
+    /// Whether the keys that the bundle names are preloaded, so that its computed keys can be predicted.
+    pub has_preloaded_rows: bool,
     /// `None` once the request is sequenced, or its record was found.
     pub work: Option<Work>,
     pub cost_bytes: usize,

@@ -629,6 +629,41 @@ async fn ranked_set_answers_each_form_of_query() {
 }
 
 #[tokio::test]
+async fn example_of_the_reference_on_expressions_refunds_the_previous_bidder() {
+    let client = ValidatingClient::start_with_database().await;
+    let page = include_str!("../../../docs/reference/expressions.md");
+    let mut bid: Json = page.split("```").nth(1).unwrap().trim_start_matches("json").parse().unwrap();
+    bid["mutations"].as_array_mut().unwrap().push(json!({"op": "return", "compute": {"int": "old_price"}}));
+    bid["let"] = json!([["old_price", "lot.price"]]);
+    for (lot, expected_results) in [
+        (
+            json!({"price": 0, "bidder": null}),
+            json!([{"skipped": true}, {"value": {"int": 880}}, {}, {"value": {"int": 0}}]),
+        ),
+        (
+            json!({"price": 100, "bidder": 3}),
+            json!([{"value": {"int": 100}}, {"value": {"int": 880}}, {}, {"value": {"int": 100}}]),
+        ),
+        (json!({"price": 0.5, "bidder": 3}), Json::Null),
+    ] {
+        let mutations = json!([
+            {"op": "set", "key": ["lot", 1], "value": {"json": lot}},
+            {"op": "patch", "key": ["lot", 1], "patch": [{"op": "add", "path": "/ends_at_ms", "compute": "time_ms + 3600000"}]},
+            {"op": "set", "key": ["gold", 7], "value": {"int": 1000}},
+        ]);
+        client.commit_bundle(json!([]), mutations).await;
+        bid["request_id"] = lot.to_string().into();
+        let reply = client.expect_reply("POST", &format!("{GAME}/commit"), bid.clone(), 200).await;
+        assert_eq!(reply["results"], expected_results, "{reply}");
+        assert_eq!(
+            reply["expression"] == "mutations[0].compute.amount",
+            expected_results.is_null(),
+            "{reply}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn claimed_entry_is_stored_where_no_pop_takes_it() {
     let client = ValidatingClient::start_with_database().await;
     let mutations = json!([

@@ -173,8 +173,9 @@ export class BundleBuilder<Results extends MutationResult<Value>[] = []> {
   readonly checks: BundleElement[] = [];
   /** @internal */
   readonly mutations: BundleElement[] = [];
+  /** @internal */
+  allowsExpressions = true;
   #scope?: Scope;
-  #allowsExpressions = true;
 
   constructor() {
     checkArgumentCount("BundleBuilder", arguments.length, 0);
@@ -460,15 +461,8 @@ export class BundleBuilder<Results extends MutationResult<Value>[] = []> {
     return ['{"request_id":', idText, scope, ',"checks":[', checks, '],"mutations":[', mutations, "]}"].join("");
   }
 
-  /** @internal */
-  forbidExpressions(): this {
-    this.#allowsExpressions = false;
-    return this;
-  }
-
   #getScope(): Scope {
-    if (!this.#allowsExpressions)
-      throw new TypeError("transact takes no expressions, expected them in a BundleBuilder");
+    if (!this.allowsExpressions) throw new TypeError("transact takes no expressions, expected them in a BundleBuilder");
     return (this.#scope ??= new Scope());
   }
 

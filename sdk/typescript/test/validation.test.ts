@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { inspect } from "node:util";
 
-import { BundleBuilder, Client, compareKeys, requireCommitted } from "@kuroshio/client";
+import { BundleBuilder, cel, Client, compareKeys, requireCommitted } from "@kuroshio/client";
 
 type InvalidCall = [method: string, args: unknown[], expectedMessage: RegExp];
 /** Makes one call on a new object of a public class. */
@@ -98,6 +98,13 @@ const MUTATION_ARGUMENTS = {
 test("every method refuses a surplus argument and an argument of another type", async () => {
   const builderArguments = {
     ...MUTATION_ARGUMENTS,
+    deleteKey: [KEY, { if: cel`true`, keySuffix: cel`[1]` }],
+    deleteRange: [RANGE, { if: cel`true` }],
+    bindRow: ["row", KEY],
+    bindParameter: ["parameter", true],
+    defineVariable: ["variable", cel`1`],
+    checkExpression: [cel`true`],
+    returnValue: [{ int: cel`1` }, { if: cel`true` }],
     checkVersionstamp: [KEY, null],
     checkAbsent: [KEY],
     checkEquals: [KEY, ""],
@@ -116,9 +123,10 @@ test("every method refuses a surplus argument and an argument of another type", 
         { op: "increment", path: "/gold", amount: 1n, min: 0, max: 2.5 },
         { op: "move", from: "", path: "" },
       ],
+      {},
     ],
     setScore: [KEY, true, 1, { mode: "max" }],
-    removeScore: [KEY, true],
+    removeScore: [KEY, true, {}],
     formatRequest: ["id"],
   };
   const databaseArguments = {

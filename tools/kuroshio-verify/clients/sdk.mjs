@@ -164,7 +164,7 @@ async function runTransaction(database, { keys, ranges, mutations }) {
 await serveCommands({
   commit({ database, request_id, rows = {}, parameters = {}, let: definitions = [], checks, mutations, read }) {
     const bundle = new BundleBuilder();
-    for (const [name, key] of Object.entries(rows)) bundle.bindRow(name, parseKey(key));
+    for (const [name, key] of Object.entries(rows)) bundle.bindRow(name, key);
     for (const [name, value] of Object.entries(parameters)) bundle.bindParameter(name, value);
     for (const [name, source] of definitions) bundle.defineVariable(name, parseExpression(source));
     for (const check of checks) appendCheck(bundle, check);

@@ -226,8 +226,7 @@ fn format_sdk_command(operation: &Operation) -> Option<(&'static str, Json)> {
         |check: &Check| matches!(check, Check::Counter { at_least: Some(_), at_most: Some(_), .. });
     Some(match operation {
         Operation::Commit { request_id, bundle, .. }
-            if !bundle.checks.iter().any(has_two_bounds)
-                && bundle.mutations.iter().all(is_sdk_mutation) =>
+            if !bundle.checks.iter().any(has_two_bounds) && bundle.mutations.iter().all(is_sdk_mutation) =>
         {
             ("commit", format_commit(request_id, bundle, operation.get_read())?)
         }

@@ -177,6 +177,7 @@ impl Database {
         let request = Request {
             id,
             bundle_hash,
+            has_preloaded_rows: false,
             work: Some(work),
             cost_bytes,
             waiters,

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use kuroshio_expression::Evaluator;
-use kuroshio_proto::{Key, Mutation};
+use kuroshio_proto::{Bundle, Key, Mutation};
 use kuroshio_state::work::{OPERATION_NS, WorkMeter};
 use smallvec::SmallVec;
 
@@ -55,16 +55,7 @@ impl KeyPrediction {
             let StampedWork { work: Work::Bundle(bundle), versionstamp, .. } = &bundles[bundle_index] else {
                 continue;
             };
-            let Some(scope) = bundle.get_scope() else { continue };
-            let rows = SmallVec::<[_; 4]>::from_iter(scope.iter_row_keys().map(|key| {
-                overlay.get_row(key).flatten().filter(|row| row.is_live_at(time_ms))?.get_value().cloned()
-            }));
-            let mut evaluator = Evaluator::new(scope, &rows, time_ms, MAX_EVALUATED_BYTES, 0);
-            for (index, computed) in
-                bundle.iter_computed_mutations().filter(|(_, computed)| needs_prediction(computed))
-            {
-                let Some(mutation) = evaluator.predict_mutation(computed) else { continue };
-                work.charge_work(OPERATION_NS);
+            for (index, mutation) in predict_mutations(bundle, time_ms, overlay, work) {
                 visit_mutation_accesses(&mutation, index, *versionstamp, &mut |access| match access {
                     Access::Key { key, needs_value } => {
                         // Only a later batch may be fetching a key that is already pinned.
@@ -79,11 +70,33 @@ impl KeyPrediction {
                     Access::Range(_) | Access::ComputedKey => {}
                 });
             }
-            let evaluated_bytes = evaluator.get_evaluated_bytes().min(MAX_EVALUATED_BYTES) as u64;
-            work.charge_work(OPERATION_NS * (1 + rows.len() as u64) + EXPRESSION_BYTE_NS * evaluated_bytes);
         }
         missing_keys.sort_unstable();
         missing_keys.dedup();
         missing_keys
     }
+}
+
+/// Returns the mutations of `bundle` whose rows depend on its expressions, each with its index, as they are in the state of
+/// `overlay`. A named row that is not in memory counts as absent.
+pub(super) fn predict_mutations(
+    bundle: &Bundle,
+    time_ms: u64,
+    overlay: &Overlay,
+    work: &mut WorkMeter,
+) -> SmallVec<[(usize, Mutation); 2]> {
+    let Some(scope) = bundle.get_scope() else { return SmallVec::new() };
+    let rows = SmallVec::<[_; 4]>::from_iter(scope.iter_row_keys().map(|key| {
+        overlay.get_row(key).flatten().filter(|row| row.is_live_at(time_ms))?.get_value().cloned()
+    }));
+    let mut evaluator = Evaluator::new(scope, &rows, time_ms, MAX_EVALUATED_BYTES, 0);
+    let mutations = bundle.iter_computed_mutations().filter(|(_, computed)| needs_prediction(computed));
+    let mutations = SmallVec::from_iter(
+        mutations.filter_map(|(index, computed)| Some((index, evaluator.predict_mutation(computed)?))),
+    );
+    let evaluated_bytes = evaluator.get_evaluated_bytes().min(MAX_EVALUATED_BYTES) as u64;
+    work.charge_work(
+        OPERATION_NS * (1 + rows.len() + mutations.len()) as u64 + EXPRESSION_BYTE_NS * evaluated_bytes,
+    );
+    mutations
 }

@@ -1,8 +1,9 @@
 //! Loads the named keys of a bundle from partitions before the bundle takes its sequence number.
 //!
 //! Bundles resolve in order, so after its stamp each would wait for the slowest fetch of any earlier one. Before it, others
-//! overtake the bundle, and a failure refuses only this one. The rows enter the overlay as cached ones. If they leave it again,
-//! or if the keys follow from other rows, the batch fetches them as in any database.
+//! overtake the bundle, and a failure refuses only this one. The rows enter the overlay as cached ones. A second preload
+//! takes the predicted computed keys. If rows leave the overlay again, or for any other key that follows from rows,
+//! the batch fetches them as in any database.
 
 use kuroshio_proto::{CheckpointId, Versionstamp};
 use kuroshio_state::read::{LoadTicket, UnappliedRows};
@@ -10,8 +11,9 @@ use kuroshio_state::work::OPERATION_NS;
 use kuroshio_storage::StorageError;
 
 use super::Database;
+use super::key_prediction::predict_mutations;
 use crate::context::Context;
-use crate::evaluator::{Access, RowSource};
+use crate::evaluator::{Access, RowSource, Work, visit_mutation_accesses};
 use crate::fetch::Fetch;
 use crate::job::Task;
 use crate::requests::RequestIndex;
@@ -24,14 +26,20 @@ const MAX_VALUE_BYTES: usize = 2 << 20;
 pub(crate) struct Preload {
     index: RequestIndex,
     ticket: LoadTicket,
+    /// Whether the computed keys are preloaded next.
+    precedes_prediction: bool,
     pub fetch: Fetch,
 }
 
 impl Database {
     /// Starts the preloads of the requests whose id lookups have ended.
     pub(super) fn preload_new_requests(&mut self, context: &mut Context) -> Result<(), StorageError> {
-        let indexes = self.parked.as_mut().map(|parked| std::mem::take(&mut parked.new_requests));
-        indexes.into_iter().flatten().try_for_each(|index| self.preload_request(index, context))
+        // A request with computed keys returns to the list once.
+        while let Some(parked) = self.parked.as_mut().filter(|parked| !parked.new_requests.is_empty()) {
+            let indexes = std::mem::take(&mut parked.new_requests);
+            indexes.into_iter().try_for_each(|index| self.preload_request(index, context))?;
+        }
+        Ok(())
     }
 
     /// Passes a request whose id has no record to the sequencer, once its keys are in memory.
@@ -40,14 +48,15 @@ impl Database {
         index: RequestIndex,
         context: &mut Context,
     ) -> Result<(), StorageError> {
+        let predicts_keys = self.requests[index].has_preloaded_rows;
         let has_base =
             self.applied.get_buffer_layout().is_some_and(|layout| layout.base_id != CheckpointId::EMPTY);
-        let mut keys = Vec::new();
+        let (mut keys, mut precedes_prediction) = (Vec::new(), false);
         if let Some(work) = self.requests[index].work.as_ref().filter(|_| has_base) {
             let (presets, sequence) =
                 (self.evaluated.contents.preset_sequences, self.evaluated.header.sequence);
-            // The keys that end with a versionstamp are not known yet, and this one proves them absent.
-            work.visit_accesses(Versionstamp { sequence: u64::MAX, term: 0 }, |access| {
+            let mut add_key = |access: Access<'_>| {
+                precedes_prediction |= matches!(access, Access::ComputedKey);
                 if let Access::Key { key, needs_value } = access
                     && self
                         .overlay
@@ -57,16 +66,33 @@ impl Database {
                 {
                     keys.push((key.clone(), needs_value));
                 }
-            });
+            };
+            // The keys that end with a versionstamp are not known yet, and this one proves them absent.
+            let versionstamp = Versionstamp { sequence: u64::MAX, term: 0 };
+            match work {
+                // This stage has no slices, so the later requests of a long visit are predicted only after their stamp.
+                Work::Bundle(bundle)
+                    if predicts_keys && context.work.spent_ns < context.config.slice_work_ns =>
+                {
+                    for (index, mutation) in
+                        predict_mutations(bundle, context.now.wall_ms, &self.overlay, &mut context.work)
+                    {
+                        visit_mutation_accesses(&mutation, index, versionstamp, &mut add_key);
+                    }
+                }
+                _ if predicts_keys => {}
+                _ => work.visit_accesses(versionstamp, add_key),
+            }
         }
         if keys.is_empty() {
-            self.sequencer.push_input(Input::Request(index), context);
+            self.finish_preload(index, precedes_prediction, context);
             return Ok(());
         }
         let read_count = keys.len();
         context.work.charge_work(OPERATION_NS * read_count as u64);
         let preload = Preload {
             index,
+            precedes_prediction,
             ticket: self.overlay.start_load(),
             fetch: Fetch::from_keys(keys, MAX_VALUE_BYTES),
         };
@@ -75,12 +101,23 @@ impl Database {
 
     pub(super) fn complete_preload(
         &mut self,
-        Preload { index, ticket, fetch }: Preload,
+        Preload { index, ticket, precedes_prediction, fetch }: Preload,
         context: &mut Context,
     ) {
         context.metrics.fetched_key_count += fetch.count_fetched_keys() as u64;
         self.overlay.cache_loaded_rows(ticket, fetch.into_key_rows());
-        self.sequencer.push_input(Input::Request(index), context);
+        self.finish_preload(index, precedes_prediction, context);
+    }
+
+    fn finish_preload(&mut self, index: RequestIndex, precedes_prediction: bool, context: &mut Context) {
+        match self.parked.as_mut().filter(|_| precedes_prediction) {
+            // Only a turn may take a snapshot.
+            Some(parked) => {
+                self.requests[index].has_preloaded_rows = true;
+                parked.new_requests.push(index);
+            }
+            None => self.sequencer.push_input(Input::Request(index), context),
+        }
     }
 
     /// Refuses the request of a failed preload with `message`, or preloads it again without one.

@@ -2,11 +2,13 @@
 
 use kuroshio_proto::limits::*;
 use kuroshio_proto::*;
+use kuroshio_state::format::layout::Section;
 use serde_json::{Value as Json, json};
 
 use super::host::Host;
-use super::scenarios::start_host;
+use super::scenarios::{get_unknown_reason, start_host};
 use crate::PipelineConfig;
+use crate::tests::partitions::offload_config;
 
 fn build_set(key: Json, value: Json) -> Json {
     json!({"op": "set", "key": key, "value": value})
@@ -190,4 +192,21 @@ fn mispredicted_key_is_fetched() {
     host.run_until_idle();
     let expected = (1..PLAYER_COUNT).map(|id| key!["by_level", 1, id]).chain([key!["by_level", 4, 0]]);
     assert_eq!(list_index_keys(&mut host), Vec::from_iter(expected));
+}
+
+#[test]
+fn unavailable_partition_of_a_computed_key_refuses_only_its_bundle() {
+    let mut host = start_host(offload_config(PipelineConfig::default()), DatabaseSettings::default());
+    let rows =
+        [build_set(json!(["lot"]), json!({"int": 7})), build_set(json!(["gold", 7]), json!({"int": 1}))];
+    host.commit_json(json!({"mutations": rows}));
+    host.change_epoch(0);
+    host.partitions.unavailable_range =
+        Some(KeyRange::from_prefix(&Section::Rows.build_base_key(&key!["gold"])));
+    let refund = json!({"op": "add", "key": ["gold"], "amount": 1, "compute": {"key_suffix": "[lot]"}});
+    let refused_token = host.send_json(json!({"rows": {"lot": ["lot"]}, "mutations": [refund]}));
+    let later_token = host.send_json(json!({"mutations": [{"op": "add", "key": ["lot"], "amount": 0}]}));
+    host.run_until_idle();
+    assert_eq!(get_unknown_reason(&host.replies[&refused_token]), Some(UnknownReason::Unavailable));
+    assert!(host.replies[&later_token].is_ok());
 }

@@ -23,6 +23,7 @@ mod clock_offset;
 mod daily;
 mod deletion;
 mod erasures;
+mod expressions;
 mod game_actions;
 mod import;
 mod import_sources;
