@@ -53,7 +53,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [After pauses of its leader, a shard that spans regions needs over a second for a failover](open/pauses-delay-failover.md)
 - [Concurrent `delete_range` bundles over long keys sometimes exceed `memory_mib`](open/range-deletes-still-exceed-memory.md)
 - [A member whose row an earlier release removed still counts in the ranks below it](open/removed-member-counts-in-ranks.md)
-- [After a loss that no watermark shows, a returning node can delete the last copy of commits](open/replaced-node-deletes-unnoticed-loss.md)
 - [A shard waits for an operator if one of its two voters restarts while the other returns with an empty disk](open/restart-beside-empty-disk-stops-shard.md)
 - [A client of one node's address gets errors during a rolling restart](open/restart-refuses-direct-client.md)
 - [After a restart of all nodes, `status` reports detours to their own regions](open/restart-reports-local-detours.md)
@@ -573,6 +572,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A replaced machine that returned confirmed a revocation for its successor](fixed/replaced-machine-confirms-revocation.md)
 - [A replaced machine confirmed a revocation through a peer that never reached its successor](fixed/replaced-machine-hides-successor.md)
 - [A replaced node deleted lost commits if it saw no sign of the override](fixed/replaced-node-deletes-lost-commits.md)
+- [After a loss that no watermark showed, a returning node deleted the last copy of commits](fixed/replaced-node-deletes-unnoticed-loss.md)
 - [The survivor of two voters named a replacement that it could no longer add](fixed/replacement-version-precedes-sync.md)
 - [A purge that a move replayed freed nothing on the target](fixed/replayed-purge-frees-nothing.md)
 - [A replica returned to the full node that had given it up](fixed/replica-returns-to-full-node.md)

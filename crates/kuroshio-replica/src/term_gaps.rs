@@ -17,6 +17,10 @@ use crate::records::{convert_read_error, decode_record, encode_record, get_key_l
 /// More than the elections of a lost history that has skipped none itself. The number is random, because the same disks may be resumed twice.
 pub(crate) const SKIPPED_TERM_COUNTS: Range<u64> = 1024..4096;
 
+/// The further terms that a restarted replica skips if the operator accepts a loss while a node is absent, and no watermark shows one.
+/// That node may have the only copy of a commit. Unlike [`TERMS_PER_ACCEPTED_LOSS`], of which it is a divisor, this trims no feed.
+pub(crate) const TERMS_PER_POSSIBLE_LOSS: u64 = 1 << 22;
+
 fn build_key(shard: ShardId, term: u64) -> Vec<u8> {
     [&get_key_prefix(shard)[..], &[u8::MAX; 9], &term.to_be_bytes()].concat()
 }

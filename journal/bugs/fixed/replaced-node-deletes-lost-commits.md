@@ -12,5 +12,5 @@
   - `HistoryConfirmation` (version 8) names the entry, because the replica may learn of an accepted loss after its query, and then needs a later entry confirmed.
 - **Rejected by reading:** A term in the tombstone changes a format, and earlier releases write none. A query only after a rise of 1,024 terms misses a lost history that has skipped terms itself.
 - **Costs:** A removed node stays unready and keeps the replica until it reaches a voter, and at version 8 after an election until it reaches the leader. The confirmation can take one more query, 1 s later.
-- **Limits:** [Entries that it did not know to be committed, and images before the finalization](../open/replaced-node-deletes-unnoticed-loss.md).
+- **Limits:** [Entries that it did not know to be committed, and images before the finalization](replaced-node-deletes-unnoticed-loss.md).
 - **Tests:** The replica's `returned_followers.rs`: `replaced_follower_keeps_a_lost_commit_if_a_tombstone_reports_its_removal` and `replaced_follower_keeps_a_commit_that_images_have_lost`.

@@ -80,7 +80,7 @@ impl Replica {
         let first_version = membership.version + 1;
         self.adopt_membership(membership.clone());
         self.drop_retired_identity();
-        self.record_accepted_loss(term);
+        self.record_possible_loss(term);
         if membership.version == self.context.history.committed.version && membership.has_voter(sender.id) {
             self.lifecycle.voter_notice = Some((membership.version, term));
         }

@@ -319,7 +319,7 @@ impl Replica {
         let minimum_position = self.find_newest_position(&round);
         let is_unverified = self.lacks_remote_watermark() && self.may_quorum_have_restarted(&round);
         self.adopt_term(round.answers.values().map(|answer| answer.term).max().unwrap_or(0));
-        self.skip_lost_terms(is_unverified, is_loss_accepted);
+        self.skip_lost_terms(&round, is_unverified, is_loss_accepted);
         if self.context.raft.vote == raft::INVALID_ID {
             // A vote for itself, without a candidacy, excludes any other vote in this term.
             self.context.raft.vote = self.context.raft.id;

@@ -1,7 +1,7 @@
 //! A replica that returns unerased after an override, with entries that the shard lacks.
 
-use kuroshio_proto::{EntryPosition, TERMS_PER_ACCEPTED_LOSS};
-use kuroshio_replica::Watermark;
+use kuroshio_proto::{EntryPosition, NodeId, Now, TERMS_PER_ACCEPTED_LOSS};
+use kuroshio_replica::{Replica, Watermark};
 use kuroshio_storage::{StateStore, WriteBatch};
 
 use crate::cluster::*;
@@ -147,10 +147,8 @@ fn uncommitted_entry_is_replaced_after_an_override_without_a_loss() {
         cluster.kill_node(leader);
         for index in [first, second] {
             cluster.start_node(index);
-            // The flag has no effect, because these voters are a quorum and lack no known commit.
-            cluster.call_replica(index, move |replica, now| {
-                replica.accept_data_loss(now, &[get_node_id(leader)])
-            });
+            cluster
+                .call_replica(index, move |replica, now| replica.force_recovery(now, &[get_node_id(leader)]));
         }
         cluster.wait_until(|cluster| cluster.find_leader().is_some());
         cluster.run_for(absence_us);
@@ -204,20 +202,24 @@ fn replaced_follower_keeps_a_lost_commit_if_a_tombstone_reports_its_removal() {
 
 /// Overrides the third voter on two images that lack the last commit, which no watermark shows, and replaces it. It stops
 /// `delay_us` after that commit. Asserts that it still has the log after its return.
-fn lose_commit_on_images(delay_us: u64, restart_count: usize) {
+fn lose_commit_on_images(
+    delay_us: u64,
+    restart_count: usize,
+    run_override: fn(&mut Replica, Now, &[NodeId]),
+) {
     let (mut cluster, [leader, voter, follower]) = start_shard(1);
     cluster.run_for(2 * SECOND);
     let images = [leader, voter].map(|index| (index, cluster.copy_disk(index)));
     for _ in 0..restart_count {
         stop_nodes(&mut cluster, &[leader, voter, follower]);
-        resume_without_watermarks(&mut cluster, &[leader, voter, follower], &[]);
+        resume_without_watermarks(&mut cluster, &[leader, voter, follower], &[], Replica::force_recovery);
     }
     cluster.commit_once();
     cluster.run_for(delay_us);
     let last = get_last_position(&cluster, follower);
     cluster.kill_node(follower);
     images.into_iter().for_each(|(index, image)| cluster.restore_disk(index, image));
-    resume_without_watermarks(&mut cluster, &[leader, voter], &[follower]);
+    resume_without_watermarks(&mut cluster, &[leader, voter], &[follower], run_override);
     cluster.set_members(1, &[leader, voter, 3]).unwrap();
     cluster.wait_until_ready(&[leader, voter, 3]);
     start_nodes(&mut cluster, &[follower]);
@@ -225,11 +227,16 @@ fn lose_commit_on_images(delay_us: u64, restart_count: usize) {
 }
 
 /// Starts `voters` with an override that skips terms but finds no loss, and commits once.
-fn resume_without_watermarks(cluster: &mut Cluster, voters: &[usize], absent: &[usize]) {
+fn resume_without_watermarks(
+    cluster: &mut Cluster,
+    voters: &[usize],
+    absent: &[usize],
+    run_override: fn(&mut Replica, Now, &[NodeId]),
+) {
     for &index in voters {
         let absent = Vec::from_iter(absent.iter().copied().map(get_node_id));
         cluster.start_node(index);
-        cluster.call_replica(index, move |replica, now| replica.accept_data_loss(now, &absent));
+        cluster.call_replica(index, move |replica, now| run_override(replica, now, &absent));
     }
     cluster.wait_until(|cluster| cluster.find_leader().is_some());
     cluster.commit_once();
@@ -240,15 +247,23 @@ fn resume_without_watermarks(cluster: &mut Cluster, voters: &[usize], absent: &[
 fn replaced_follower_keeps_a_commit_that_images_have_lost() {
     // After the restarts, the lost history has a higher term than the shard.
     for restart_count in [0, 8] {
-        lose_commit_on_images(2 * SECOND, restart_count);
+        lose_commit_on_images(2 * SECOND, restart_count, Replica::accept_data_loss);
+        lose_commit_on_images(2 * SECOND, restart_count, Replica::force_recovery);
     }
 }
 
-/// An open bug: see `journal/bugs/open/replaced-node-deletes-unnoticed-loss.md`.
+#[test]
+fn replaced_follower_keeps_a_commit_that_images_have_lost_and_it_had_only_appended() {
+    for restart_count in [0, 8] {
+        lose_commit_on_images(0, restart_count, Replica::accept_data_loss);
+    }
+}
+
+/// A limit: see `journal/bugs/fixed/replaced-node-deletes-unnoticed-loss.md`.
 #[test]
 #[should_panic(expected = "the only copy of an acknowledged commit was deleted")]
-fn replaced_follower_keeps_a_commit_that_images_have_lost_and_it_had_only_appended() {
-    lose_commit_on_images(0, 0);
+fn replaced_follower_keeps_an_appended_commit_although_the_operator_has_confirmed_the_images() {
+    lose_commit_on_images(0, 0, Replica::force_recovery);
 }
 
 #[test]
@@ -260,7 +275,7 @@ fn replaced_leader_with_an_uncommitted_entry_deletes_its_data_after_skipped_term
     cluster.run_for(20 * MS);
     assert!(get_last_position(&cluster, leader) > last);
     cluster.kill_node(leader);
-    resume_without_watermarks(&mut cluster, &[first, second], &[leader]);
+    resume_without_watermarks(&mut cluster, &[first, second], &[leader], Replica::force_recovery);
     cluster.set_members(1, &[first, 3, 4]).unwrap();
     cluster.wait_until(|cluster| cluster.find_replica(second).is_none());
     block_links(&mut cluster, leader, &[first, 3, 4]);
@@ -275,7 +290,7 @@ fn replaced_leader_with_an_uncommitted_entry_deletes_its_data_after_skipped_term
 fn replaced_follower_reports_no_override_while_it_waits_for_the_leader_after_skipped_terms() {
     let (mut cluster, [first, second, follower]) = start_shard(1);
     stop_nodes(&mut cluster, &[follower, first, second]);
-    resume_without_watermarks(&mut cluster, &[first, second], &[follower]);
+    resume_without_watermarks(&mut cluster, &[first, second], &[follower], Replica::force_recovery);
     cluster.set_members(1, &[first, second, 3]).unwrap();
     cluster.wait_until_ready(&[first, second, 3]);
     let leader = cluster.find_leader().unwrap();

@@ -4,19 +4,20 @@
 //! Otherwise the data stays until the operator erases it.
 //!
 //! A leader has every commit, so an entry that it lacks was never acknowledged. That is false after an accepted loss, which
-//! the leader's term shows. Any entry of the pipeline may then have been acknowledged before the replica learned of its commit.
+//! the leader's term shows even if no watermark does. Any entry of the pipeline may then have been acknowledged before the replica learned of its commit.
 //!
 //! A quorum that resumes from old disks begins no generation, so only its term differs. A tombstone has no term, and without
-//! a watermark that shows the loss, the term rises no more than in a restart. So every other retired replica waits too.
+//! an accepted loss, the term rises no more than in a restart. So every other retired replica waits too.
 //! It deletes its data after a notice from a voter of the committed membership in the term of its last entry, or after the
 //! leader's confirmation of its last committed entry.
 
-use kuroshio_proto::{NodeId, TERMS_PER_ACCEPTED_LOSS};
+use kuroshio_proto::NodeId;
 
 use crate::Replica;
 use crate::entry_log::EntryPosition;
 use crate::membership::Address;
 use crate::message::{Append, Body};
+use crate::term_gaps::TERMS_PER_POSSIBLE_LOSS;
 
 impl Replica {
     /// Returns whether this replica is no member, and has a log that the shard's history is not known to continue.
@@ -48,7 +49,7 @@ impl Replica {
     }
 
     fn is_override_known(&self) -> bool {
-        self.context.history.overridden.is_some() || self.predates_accepted_loss(self.context.raft.term)
+        self.context.history.overridden.is_some() || self.predates_possible_loss(self.context.raft.term)
     }
 
     /// Returns the term in which a voter of the committed membership has last sent that membership.
@@ -67,16 +68,16 @@ impl Replica {
     }
 
     /// Returns whether the operator has accepted a loss of commits between the last entry of the log and `term`.
-    fn predates_accepted_loss(&self, term: u64) -> bool {
-        self.context.get_last_position().term / TERMS_PER_ACCEPTED_LOSS < term / TERMS_PER_ACCEPTED_LOSS
+    fn predates_possible_loss(&self, term: u64) -> bool {
+        self.context.get_last_position().term / TERMS_PER_POSSIBLE_LOSS < term / TERMS_PER_POSSIBLE_LOSS
     }
 
-    /// Stores the `term` of a notice or a confirmation in a retired replica, if only that term shows an accepted loss. A quorum that
+    /// Stores the `term` of a notice or a confirmation in a retired replica, if only that term shows a possible loss. A quorum that
     /// resumes from old disks begins no generation.
-    pub(in crate::replica) fn record_accepted_loss(&mut self, term: u64) {
+    pub(in crate::replica) fn record_possible_loss(&mut self, term: u64) {
         if self.identity.first_version.is_none()
             && self.context.history.overridden.is_none()
-            && self.predates_accepted_loss(term)
+            && self.predates_possible_loss(term)
         {
             self.adopt_term(term);
         }
@@ -85,7 +86,7 @@ impl Replica {
     /// Returns the last entry that the leader of `leader_term` must have to admit this replica.
     pub(in crate::replica) fn find_last_protected_entry(&self, leader_term: u64) -> EntryPosition {
         let (log, committed) = (self.context.raft.store(), self.find_last_committed_entry());
-        if !self.predates_accepted_loss(leader_term) {
+        if !self.predates_possible_loss(leader_term) {
             return committed;
         }
         let Some(entries) = log.iter_cached(committed.index + 1) else { return log.get_last() };
@@ -98,19 +99,19 @@ impl Replica {
     /// of a later term before the loss may replace it, because the leader of that term had every commit.
     pub(in crate::replica) fn replaces_protected_entry(&self, append: &Append) -> bool {
         let (log, leader_term) = (self.context.raft.store(), self.context.raft.term);
-        if !self.predates_accepted_loss(leader_term) || !log.contains_position(append.previous) {
+        if !self.predates_possible_loss(leader_term) || !log.contains_position(append.previous) {
             return false;
         }
         let protected = self.find_last_protected_entry(leader_term);
         let terms = append.entries.iter().map(|entry| entry.get_term());
         (terms.zip(append.previous.index + 1..=protected.index))
             .find(|&(term, index)| !log.contains_position(EntryPosition { term, index }))
-            .is_some_and(|(term, _)| term < protected.term || self.predates_accepted_loss(term))
+            .is_some_and(|(term, _)| term < protected.term || self.predates_possible_loss(term))
     }
 
     pub(in crate::replica) fn handle_history_confirmation(&mut self, term: u64, last: EntryPosition) {
         // The query may precede the evidence of an override, and then names too early an entry.
-        self.record_accepted_loss(term);
+        self.record_possible_loss(term);
         if last == self.find_queried_entry() {
             self.context.history.overridden = None;
             self.lifecycle.confirmed_position = Some(last);

@@ -17,7 +17,7 @@ use rand::Rng;
 use super::Round;
 use super::evidence::RemoteRead;
 use crate::entry_log::EntryPosition;
-use crate::term_gaps::SKIPPED_TERM_COUNTS;
+use crate::term_gaps::{SKIPPED_TERM_COUNTS, TERMS_PER_POSSIBLE_LOSS};
 use crate::{CatalogView, Placement, RemoteWatermarkPolicy, Replica, Watermark};
 
 /// It outlives the replica's ids.
@@ -125,12 +125,16 @@ impl Replica {
     /// Skips the terms that a lost history may have used, so that new entries differ from its entries and exceed its watermarks.
     /// Any override may lose commits, because the watermarks may lag or be unreachable. So may a restart that `is_unverified`.
     /// With `is_loss_accepted`, the term also makes the pipeline skip the lost sequence numbers.
-    pub(super) fn skip_lost_terms(&mut self, is_unverified: bool, is_loss_accepted: bool) {
+    pub(super) fn skip_lost_terms(&mut self, round: &Round, is_unverified: bool, is_loss_accepted: bool) {
         if std::mem::take(&mut self.rollback_guard.lacks_watermark)
             || is_unverified
             || self.is_override_pending()
         {
+            let may_lose_commits = round.accepts_data_loss
+                && self.role.is_recovering()
+                && !self.recovery.overridden_nodes.is_empty();
             let term = self.context.raft.term
+                + u64::from(may_lose_commits) * TERMS_PER_POSSIBLE_LOSS
                 + self.random.random_range(SKIPPED_TERM_COUNTS)
                 + u64::from(is_loss_accepted) * TERMS_PER_ACCEPTED_LOSS;
             self.adopt_term(term);
