@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Shows that the simulator can fail: plants each bug in a copy of the sources, and requires a seed that reports the
-# violation which the patch names. The working tree is never modified.
+# violation which the patch names. A bug that needs a loss of commits names a package whose tests must fail instead.
+# The working tree is never modified.
 #
 # Usage: check-planted-bugs.sh [--dry-run] [PATCH...]
 # --dry-run only verifies that every patch applies. THREAD_COUNT and SEED_COUNT override the defaults below.
@@ -48,11 +49,17 @@ for patch_file in "${patches[@]}"; do
 done
 if $is_dry_run; then exit; fi
 
+# Runs cargo for the calling worker.
+run_cargo() {
+  RUSTFLAGS=--allow=warnings CARGO_INCREMENTAL=1 CARGO_PROFILE_SIMULATION_DEBUG=0 \
+    cargo "$@" --quiet --profile simulation --target-dir "$target_directory"
+}
+
 # Checks the patches that no other worker has taken, in the copy of the sources with the number $1.
 run_worker() {
   # A fixed path lets cargo reuse the compiled dependencies.
   local source_directory=$work_directory/sources/$1 target_directory=$work_directory/target-$1
-  local exit_code=0 patch_file name expected violation
+  local exit_code=0 patch_file name expected package violation
   mkdir "$source_directory"
   cp -r "$root"/{Cargo.toml,Cargo.lock,crates,tools} "$source_directory"
   cd "$source_directory"
@@ -60,17 +67,22 @@ run_worker() {
     name=$(basename "$patch_file" .patch)
     mkdir "../$name.lock" 2>/dev/null || continue
     expected=$(sed -n 's/^Expected violation: //p' "$patch_file")
+    package=$(sed -n 's/^Expected test failure: //p' "$patch_file")
     apply_patch --input="$patch_file"
-    RUSTFLAGS=--allow=warnings CARGO_INCREMENTAL=1 CARGO_PROFILE_SIMULATION_DEBUG=0 \
-      cargo build --quiet --profile simulation --package kuroshio-sim --target-dir "$target_directory"
-    mv "$target_directory/simulation/kuroshio-sim" .
-    if violation=$(find_violation "${expected:?$patch_file names no expected violation}"); then
+    if [[ -n $package ]]; then
+      violation=$(run_cargo test --package "$package" 2>&1 | grep --only-matching '^---- [^ ]*' | head -n 1) || true
+    else
+      run_cargo build --package kuroshio-sim
+      mv "$target_directory/simulation/kuroshio-sim" .
+      violation=$(find_violation "${expected:?$patch_file names no expected violation}") || true
+      rm kuroshio-sim
+    fi
+    if [[ -n $violation ]]; then
       echo "caught $name: ${violation:0:160}"
     else
-      echo "MISSED $name: none of $seed_count seeds reported /$expected/"
+      echo "MISSED $name: expected ${package:+a failed test of $package}${expected:+/$expected/ in $seed_count seeds}"
       exit_code=1
     fi
-    rm kuroshio-sim
     # A reversed patch that applied with fuzz may restore its lines elsewhere.
     sed -n 's|^+++ b/\([^[:space:]]*\).*|\1|p' "$patch_file" | xargs -I '{}' cp "$root/{}" '{}'
   done
