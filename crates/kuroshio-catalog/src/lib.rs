@@ -79,7 +79,7 @@ pub use heads::group_by_shard;
 pub use incarnation::{Binding, Incarnation};
 pub use membership::*;
 pub use moves::{MoveTarget, build_step_request};
-pub use partitions::{PartitionName, build_partition_settings, is_partition_name};
+pub use partitions::{PARTITION_NAME_KEY, PartitionName, build_partition_settings, is_partition_name};
 pub use plan::{REPLICA_COUNT, count_control_replicas};
 pub use record::Record;
 pub use regional::RegionalDatabase;

@@ -9,10 +9,12 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, stream};
+use kuroshio_proto::transfer::build_load_key;
 use kuroshio_proto::{
-    CheckpointStatus, CheckpointStep, DatabaseId, DatabaseSettings, FencedRoute, Operation,
-    PARTITION_LOAD_ID, ProtocolVersion, RegionId, RequestError, Response, Route, ShardId,
+    CheckpointStatus, CheckpointStep, DatabaseId, DatabaseSettings, Entry, FencedRoute, Key, Operation,
+    PARTITION_LOAD_ID, ProtocolVersion, ReadRequest, RegionId, RequestError, Response, Route, ShardId, Value,
 };
 
 use crate::database::PlannedChange;
@@ -22,6 +24,9 @@ use crate::{Catalog, DatabaseRecord, DatabaseState, Incarnation, MoveTarget, Top
 
 /// The first character of a partition's name. It sorts after all that [`crate::validate_database_name`] accepts.
 pub(crate) const PARTITION_NAME_PREFIX: &str = "~";
+
+/// The key under which a partition stores its name as a string, from its first bundle on.
+pub const PARTITION_NAME_KEY: Key = Key(Bytes::from_static(b"n"));
 
 /// The parts of a partition's name.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -162,6 +167,26 @@ impl Catalog {
     /// Returns the partitions of `parent` that this node's copy has. It scans all databases.
     pub fn list_partitions(&self, parent: DatabaseId) -> Vec<PartitionName> {
         self.group_partitions().remove(&parent).into_iter().flatten().map(|(name, _)| name).collect()
+    }
+
+    /// Returns the name that the partition at `route` stores.
+    pub(crate) async fn read_partition_name(&self, route: Route) -> Result<PartitionName, RequestError> {
+        let read = ReadRequest {
+            keys: vec![build_load_key(PARTITION_LOAD_ID), PARTITION_NAME_KEY],
+            ..ReadRequest::default()
+        };
+        let response = self
+            .client
+            .cluster
+            .call_operation(route, &Operation::Read(read), self.compute_query_timeout())
+            .await?;
+        if let Response::Read(response) = response
+            && let [_, Some(Entry { value: Value::String(text), .. })] = &response.entries[..]
+            && let Some(name) = str::from_utf8(text).ok().and_then(PartitionName::parse_name)
+        {
+            return Ok(name);
+        }
+        Err(build_conflict(format!("the partition at {route:?} stores no name")))
     }
 
     /// Returns the buffers and the map of the database at `route`, if its leader answers.

@@ -1,17 +1,22 @@
 //! The databases that have rows on a shard, although the catalog has lost their creation, and with it their name.
 //!
 //! The shard's leader reports each, and the operator gives it a name. A generated one could match another tenant's token.
+//! A partition stores its name, and so gets it back unaided.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use kuroshio_proto::{DatabaseId, RequestError, Route, ShardId};
+use kuroshio_proto::{DatabaseId, DatabaseStatus, PARTITION_LOAD_ID, RequestError, Route, ShardId};
 
 use crate::lifecycle::build_contention_error;
 use crate::membership::build_conflict;
 use crate::record::{Record, Table};
 use crate::shard_comparison::Presence;
-use crate::{Catalog, DatabaseRecord, DatabaseState, validate_database_name};
+use crate::{Catalog, DatabaseRecord, DatabaseState, is_partition_name, validate_database_name};
+
+fn is_partition(status: &DatabaseStatus) -> bool {
+    status.settings.load_id == Some(PARTITION_LOAD_ID)
+}
 
 impl Catalog {
     /// Returns the databases that wait for [`Self::adopt_database`], on the shards that this node leads.
@@ -35,7 +40,9 @@ impl Catalog {
         let routes = Vec::from_iter(candidates.iter().map(|&(database, shard)| Route { shard, database }));
         for (candidate, presence) in candidates.into_iter().zip(self.client.fetch_presences(routes).await) {
             // An abandoned creation leaves an empty database.
-            if matches!(presence, Presence::Active(status) if status.size_bytes > 0) {
+            let Presence::Active(status) = presence else { continue };
+            let route = Route { shard: candidate.1, database: candidate.0 };
+            if status.size_bytes > 0 && !(is_partition(&status) && self.adopt_partition(route).await) {
                 unlisted.insert(candidate);
             }
         }
@@ -45,6 +52,20 @@ impl Catalog {
     /// Gives the unused `name` to the database at `route`, which has no record. It is safe to repeat.
     pub async fn adopt_database(&self, name: &str, route: Route) -> Result<(), RequestError> {
         validate_database_name(name)?;
+        self.record_database(name, route).await
+    }
+
+    /// Returns whether the partition at `route` has its record again.
+    async fn adopt_partition(&self, route: Route) -> bool {
+        let adoption =
+            async { self.record_database(&self.read_partition_name(route).await?.to_string(), route).await };
+        adoption
+            .await
+            .inspect_err(|error| tracing::warn!(%error, ?route, "cannot record a partition again"))
+            .is_ok()
+    }
+
+    async fn record_database(&self, name: &str, route: Route) -> Result<(), RequestError> {
         let Route { shard, database: DatabaseId(id) } = route;
         let presence = self.client.fetch_presences([route]).await.remove(0);
         let status = match presence {
@@ -55,6 +76,11 @@ impl Catalog {
                 )));
             }
         };
+        if is_partition(&status) != is_partition_name(name) {
+            return Err(build_conflict(format!(
+                "the database with the id {id} is a partition of a large database, and only has the name that it stores"
+            )));
+        }
         // The version of the membership orders concurrent calls, so no database gets two names.
         let keys = [Record::Fence(None, 0).build_key(), Table::Database.build_key(name)];
         let mut records = self.client.read_records(&keys).await?;

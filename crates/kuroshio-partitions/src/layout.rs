@@ -3,11 +3,13 @@
 //! | Key | Value |
 //! |---|---|
 //! | `c` | A format version, then the encoded [`ControlRow`] |
+//! | `n` | The partition's name, for a catalog that has lost its record |
 //! | `r`, then a key of the base | That record's value, as bytes |
 //!
 //! Every read includes the control row, and every bundle compares and replaces it.
 
 use bytes::Bytes;
+use kuroshio_catalog::PARTITION_NAME_KEY;
 use kuroshio_proto::transfer::build_load_key;
 use kuroshio_proto::{
     BaseFetch, BasePage, BaseRange, Bundle, Check, CheckpointId, Consistency, Key, KeyRange, Mutation,
@@ -153,8 +155,9 @@ impl PartitionPage {
 }
 
 /// Returns the bundle that writes `records` and `next` if the control row equals `expected`. It purges the keys that
-/// `next` no longer covers.
+/// `next` no longer covers. The first bundle also stores the partition's `name`.
 pub(crate) fn build_partition_bundle(
+    name: &str,
     expected: Option<&ControlRow>,
     next: &ControlRow,
     records: Vec<(Key, Option<Bytes>)>,
@@ -177,6 +180,11 @@ pub(crate) fn build_partition_bundle(
         ],
         mutations: [Mutation::Set { key: CONTROL_KEY, value: next.encode_value(), expiry: None }]
             .into_iter()
+            .chain(expected.is_none().then(|| Mutation::Set {
+                key: PARTITION_NAME_KEY,
+                value: name.into(),
+                expiry: None,
+            }))
             .chain(purge.map(|range| Mutation::PurgeRange { range: encode_range(&range) }))
             .chain(writes)
             .collect(),

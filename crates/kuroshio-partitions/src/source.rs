@@ -12,7 +12,7 @@ use kuroshio_proto::{
 use crate::driver::{Checkpoint, build_conflict};
 use crate::layout::{PartitionPage, build_format_error, build_partition_read};
 
-/// A bundle also has the control row and a purge.
+/// A bundle also has the control row, and a purge or the name.
 const MAX_PAGE_RECORD_COUNT: u32 = MAX_MUTATION_COUNT as u32 - 2;
 
 /// Records that cannot change while the checkpoint is current.

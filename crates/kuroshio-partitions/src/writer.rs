@@ -23,7 +23,7 @@ impl Checkpoint<'_> {
             None => (entry.range.start.clone(), entry.range.clone()),
             Some(cursor) => (cursor.clone(), row.range.clone()),
         };
-        self.write_records(route, Some(row), self.frozen_id, remainder, RecordSource::Buffer).await?;
+        self.write_records(entry, Some(row), self.frozen_id, remainder, RecordSource::Buffer).await?;
         Ok(true)
     }
 
@@ -44,7 +44,7 @@ impl Checkpoint<'_> {
             }
             Some(_) => return self.require_readable_row(entry, row).map(|_| false),
         };
-        self.write_records(route, row, base_id, (cursor, entry.range.clone()), source).await?;
+        self.write_records(entry, row, base_id, (cursor, entry.range.clone()), source).await?;
         Ok(true)
     }
 
@@ -84,12 +84,13 @@ impl Checkpoint<'_> {
     /// `checkpoint_id`. Its control row must be `current`.
     async fn write_records(
         &self,
-        route: Route,
+        entry: &PartitionEntry,
         mut current: Option<ControlRow>,
         checkpoint_id: CheckpointId,
         (cursor, range): (Key, KeyRange),
         source: RecordSource,
     ) -> Result<(), RequestError> {
+        let route = self.driver.directory.locate_partition(entry);
         // Request ids carry the partition's own time, so no difference between clocks expires them.
         let mut time_ms = self.describe_partition(route).await?.min_next_time_ms;
         let read_page = async |cursor: Option<Key>| match cursor {
@@ -100,7 +101,7 @@ impl Checkpoint<'_> {
         while let Some(page) = next_page {
             let next = ControlRow { checkpoint_id, cursor: get_next_cursor(&page)?, range: range.clone() };
             let size_bytes: u64 = page.records.iter().map(measure_record).sum();
-            let bundle = build_partition_bundle(current.as_ref(), &next, page.records);
+            let bundle = build_partition_bundle(&entry.name, current.as_ref(), &next, page.records);
             let mut random_bytes = [0; 10];
             self.driver.client.get_cluster().fill_random(&mut random_bytes);
             let commit = Operation::new_commit(RequestId::from_time(time_ms, &random_bytes), bundle);

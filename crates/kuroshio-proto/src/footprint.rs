@@ -189,7 +189,12 @@ impl Bundle {
 
     /// Returns the most demanding effect of the mutations. A bundle without any only adds a record.
     pub fn get_space_effect(&self) -> SpaceEffect {
-        self.iter_footprints().map(|footprint| footprint.effect).max().unwrap_or(SpaceEffect::Grows)
+        let effects = self.iter_footprints().map(|footprint| footprint.effect);
+        match self.get_load_id() {
+            // The first mutation replaces the control row. A full partition must still receive its parent's deletions.
+            Some(crate::PARTITION_LOAD_ID) => effects.skip(1).max().unwrap_or(SpaceEffect::Deletes),
+            _ => effects.max().unwrap_or(SpaceEffect::Grows),
+        }
     }
 
     /// Returns an upper bound of the sum of `select_bytes` over the mutations, each of which has its own bound. The patches

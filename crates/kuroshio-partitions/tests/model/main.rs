@@ -18,7 +18,7 @@ use crate::cluster::{Cluster, State};
 use crate::shards::{OwnerState, get_partition_index};
 
 const VALUE_BYTES: usize = 97;
-/// A record with its prefix has 100 bytes, and a control row less than one.
+/// A record with its prefix has 100 bytes, and the control row and the name have less than one together.
 const MAX_PARTITION_BYTES: u64 = 700;
 const SAFETY_DELAY: Duration = Duration::from_millis(10);
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -212,7 +212,7 @@ fn run_schedule(seed: u64) -> [usize; 3] {
         assert_eq!(partitions.len(), state.get_owner().status.map.partitions.len(), "no orphan remains");
         let states = partitions.iter().map(|partition| partition.states.last().unwrap());
         assert!(states.clone().all(|state| state.measure_rows() <= MAX_PARTITION_BYTES));
-        assert_eq!(states.map(|state| state.0.len() - 1).sum::<usize>(), state.get_owner().expected.len());
+        assert_eq!(states.map(|state| state.0.len() - 2).sum::<usize>(), state.get_owner().expected.len());
     }
     let refused_count = results.borrow().iter().filter(|(_, error, _)| error.is_some()).count();
     let deleted_count =

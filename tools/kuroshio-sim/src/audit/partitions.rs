@@ -186,7 +186,10 @@ impl PartitionAudit {
         let expected = &self.frozen_states[&base_id].records;
         let unmapped_key =
             expected.keys().find(|key| !partitions.iter().any(|entry| entry.range.contains_key(key)));
-        assert!(unmapped_key.is_none(), "exact base: {base_id:?} is dropped, and no partition has {unmapped_key:?}");
+        assert!(
+            unmapped_key.is_none(),
+            "exact base: {base_id:?} is dropped, and no partition has {unmapped_key:?}"
+        );
         for entry in partitions {
             let Some(PartitionPage { control_row, records }) = read_partition(shards, entry.route.database)
             else {

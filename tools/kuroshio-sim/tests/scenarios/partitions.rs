@@ -99,6 +99,22 @@ fn follower_of_a_partition_answers_while_its_leader_is_paused() {
     scenario.finish();
 }
 
+#[test]
+fn deletions_reach_partitions_whose_disks_are_full() {
+    let (mut scenario, keys) = start_counters();
+    scenario.simulation.list_nodes().into_iter().for_each(|node| scenario.simulation.fill_disk_reserve(node));
+    scenario.simulation.run_for(2 * SECOND);
+    let growth = scenario.build_increment();
+    assert_eq!(expect_unknown(scenario.call_operation(GATEWAY, &growth)), UnknownReason::DiskFull);
+    scenario.commit_mutations(keys.clone().map(|key| Mutation::Delete { key }).into());
+    scenario.simulation.wait_until_buffers_drain();
+    scenario.make_leader(C);
+    for key in &keys {
+        assert_eq!(get_counters(&expect_read(scenario.call_operation(GATEWAY, &build_key_read(key)))), [0]);
+    }
+    scenario.finish();
+}
+
 /// Returns the records of the partitions that the first node's copy of the catalog has, without the deleted ones.
 fn list_partition_records(simulation: &Simulation) -> Vec<DatabaseRecord> {
     let mut records = Vec::new();

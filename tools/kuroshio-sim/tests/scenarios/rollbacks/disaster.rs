@@ -181,12 +181,16 @@ impl Disaster {
     }
 
     pub fn start_at_version(case: Case, version: ProtocolVersion) -> Self {
+        Self::start_with_config(case, |config| config.spec.cluster_version = version)
+    }
+
+    pub fn start_with_config(case: Case, adjust_config: impl FnOnce(&mut SimulationConfig)) -> Self {
         if let Ok(filter) = std::env::var("RUST_LOG") {
             enable_trace(&filter);
         }
         let mut config = SimulationConfig::new(&[1; 5], RTT_MS.into());
         config.add_placement(Default::default());
-        config.spec.cluster_version = version;
+        adjust_config(&mut config);
         (config.moves.chunk_bytes, config.moves.stall_timeout) = (2048, 10 * SECOND);
         let mut simulation = Simulation::new(config, case.seed);
         simulation.wait_until_settled();

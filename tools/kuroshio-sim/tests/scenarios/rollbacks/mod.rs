@@ -7,6 +7,7 @@ mod copies;
 mod disaster;
 mod identities;
 mod lifecycles;
+mod partitions;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
