@@ -8,7 +8,7 @@ use kuroshio_catalog::{
     Binding, DatabaseDefinition, Grant, Incarnation, MembershipChange, NodeDefinition, RegionSpec,
 };
 use kuroshio_proto::*;
-use kuroshio_sim::RollbackScope;
+use kuroshio_sim::{RollbackScope, Simulation};
 
 use super::disaster::*;
 use crate::scenario::*;
@@ -49,6 +49,30 @@ fn only_a_loss_after_the_migration_skips_incarnations() {
     delete_database(&mut disaster);
     lose_catalog_commits(&mut disaster);
     assert!(create_database(&mut disaster) > Incarnation(INCARNATIONS_PER_CATALOG_LOSS));
+}
+
+#[test]
+fn migration_continues_after_power_losses() {
+    let case = build_case(TOTAL_LOSS, RollbackScope::DataDisk, None);
+    let mut disaster = Disaster::start_at_version(case, ProtocolVersion::FIRST);
+    lose_catalog_commits(&mut disaster);
+    let simulation = &mut disaster.simulation;
+    let has_catalog_leader = |simulation: &Simulation| simulation.find_leader(ShardId::CATALOG).is_some();
+    // Each attempt lasts longer than the previous one, so the interruptions meet every step.
+    let interruption_count = (0..100)
+        .position(|index| {
+            simulation.begin_migration();
+            simulation.wait_until("the catalog has a leader", has_catalog_leader);
+            let is_migrated =
+                simulation.run_until(index * 50 * MILLISECOND, |simulation| simulation.is_migrated());
+            if !is_migrated {
+                simulation.list_nodes().into_iter().for_each(|node| simulation.cut_power(node));
+            }
+            is_migrated
+        })
+        .expect("the migration ends");
+    assert!(interruption_count >= 4, "interruption_count is {interruption_count}, expected at least 4");
+    assert_eq!(create_database(&mut disaster), Incarnation(0));
 }
 
 #[test]
