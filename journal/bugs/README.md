@@ -723,6 +723,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [An event stream or `WatchChanges` on a cut-off node stays open and delivers nothing](fixed/stream-stays-on-cut-off-node.md)
 - [A database with many string ids never gets a read replica, however small its rows are](fixed/string-ids-prevent-read-replicas.md)
 - [A superseded load retried silently](fixed/superseded-restore-hangs.md)
+- [A test assumed that all shards skip equally many numbers](fixed/test-assumes-equal-skips.md)
 - [A busy TypeScript client stopped retrying a call after three silent attempts](fixed/three-silent-attempts-stall-call.md)
 - [`restore --all --time` omitted a database that no pass had seen](fixed/time-restore-omits-unlisted-database.md)
 - [After a loss of commits, `restore --time` returned the rolled-back state](fixed/time-restore-selects-rolled-back-chain.md)

@@ -25,6 +25,6 @@ Two comparisons with version 8 remain, because a node serves while the migration
 **A wrong guess.** A directory without `cluster-version.json` looked like a sufficient sign of an early release. But an erased node of a cluster that was founded at version 7 looks the same
 until it has a copy of the catalog. So the copy's version decides, and a node without either starts, and exits if its first copy has version 7.
 
-**Tests.** `migration.rs` uses two fixtures of one `a86b05b0` cluster, from before and after its finalization. The replies of the finalized one are the expected results of the migration.
+**Tests.** Without the data steps, `migration_continues_after_power_losses` and two more tests fail. `migration.rs` uses two fixtures of one `a86b05b0` cluster, from before and after its finalization. The replies of the finalized one are the expected results of the migration.
 Five tests in `backup_tokens.rs` ran under version 7, and now run under the current one. Three scenarios of the replica expected a voter to yield as in version 7, and now expect the result of version 8.
 No test creates tokens by a restore under version 7 any longer, although `restore --keep-tokens` still handles them.

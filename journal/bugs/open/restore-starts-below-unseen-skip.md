@@ -5,6 +5,7 @@ Known from [the fix for deleted sources](../fixed/restore-starts-below-deleted-s
 - **Symptom.** A restored database accepts a loss after its backup's end, and skips 2^32 numbers. A restore of that backup has lower numbers, if the source is unavailable or in another cluster.
   The source's feed positions are still refused by their history.
 - **Window.** The source began at the time of its own restore in microseconds. So the clock overtakes it 72 minutes per accepted loss after that restore, plus a microsecond per commit.
+- **Consequence that is fixed.** In such a restore, [equal scores of a ranked set were misordered](../fixed/copied-ranked-set-misorders-ties.md).
 
 ## Why no fix is possible
 
