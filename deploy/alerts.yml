@@ -105,14 +105,30 @@ groups:
           summary: "On {{ $labels.instance }}, an fsync takes more than 25 ms or compaction stalls writes"
           runbook: High latency or overload
 
+      - alert: KuroshioRepairIsBlocked
+        expr: kuroshio_placement_obstacles{task="repair"} > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The controller on {{ $labels.instance }} cannot replace a replica; kuroshio status names the reason"
+          runbook: Blocked repairs and moves
+
+      - alert: KuroshioPlacementIsBlocked
+        expr: kuroshio_placement_obstacles{task!="repair"} > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A {{ $labels.task }} in the region of {{ $labels.instance }} cannot proceed; kuroshio status names the reason"
+          runbook: Blocked repairs and moves
+
       - alert: KuroshioDiskIsFilling
         expr: >
-          kuroshio_disk_free_bytes < 0.3 * kuroshio_disk_total_bytes
+          kuroshio_disk_free_bytes < 0.25 * kuroshio_disk_total_bytes
           or predict_linear(kuroshio_disk_free_bytes[6h], 86400) < kuroshio_disk_reserve_bytes
         for: 30m
         labels: { severity: ticket }
         annotations:
-          summary: "The disk of {{ $labels.instance }} is 70% full, or reaches its reserve within a day"
+          summary: "The disk of {{ $labels.instance }} is 75% full, or reaches its reserve within a day"
           runbook: Full disk
 
       - alert: KuroshioDiskIsFull

@@ -8,6 +8,8 @@
 //! That rule alone fails on a saturated node: overload control holds the latency constant, so a transfer displaces requests
 //! without raising it. Repairs therefore have a second limit, which a backlog or a late node lowers whatever the baseline,
 //! also before a transfer starts. Moves are exempt from it, because a move must outpace the writes of its database.
+//!
+//! A shard that lacks a voter is one failure from an outage, so its transfers have a much higher floor than the others.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,6 +20,8 @@ use parking_lot::Mutex;
 const PERIOD_US: u64 = 100_000;
 /// The floor, by which every transfer ends.
 const MIN_BYTES_PER_S: u64 = 4 << 20;
+/// The floor of the transfers that restore a missing voter. Five nodes of 25 GB then take the data of a sixth in two minutes.
+const URGENT_BYTES_PER_S: u64 = 32 << 20;
 const INITIAL_BYTES_PER_S: u64 = 32 << 20;
 const MAX_BYTES_PER_S: u64 = 1 << 30;
 const INCREASE_PERCENT: u64 = 5;
@@ -40,6 +44,8 @@ struct State {
     /// The second limit of repairs, and the time up to which it is used.
     repair_bytes_per_s: u64,
     repair_reserved_until_us: u64,
+    /// The time up to which `URGENT_BYTES_PER_S` is used.
+    urgent_reserved_until_us: u64,
     /// The bytes reserved in the current period.
     period_bytes: u64,
     /// The highest latency of each recent period that no transfer above the floor affected.
@@ -63,6 +69,7 @@ impl Default for BulkRate {
             reserved_until_us: 0,
             repair_bytes_per_s: MAX_BYTES_PER_S,
             repair_reserved_until_us: 0,
+            urgent_reserved_until_us: 0,
             period_bytes: 0,
             baseline_latencies_us: VecDeque::new(),
         };
@@ -123,6 +130,22 @@ impl BulkRate {
         let state = &mut *self.state.lock();
         extend_reservation(&mut state.repair_reserved_until_us, now_us, size_bytes, state.repair_bytes_per_s)
             .max(shared_delay_us)
+    }
+
+    /// Like [`Self::reserve_repair_bytes`], for a shard that lacks a voter.
+    pub fn reserve_urgent_bytes(&self, now_us: u64, size_bytes: u64) -> u64 {
+        let bytes_per_s = self.get_bytes_per_s();
+        if bytes_per_s >= URGENT_BYTES_PER_S {
+            return self.reserve_repair_bytes(now_us, size_bytes);
+        }
+        // It uses up the adaptive rate, and leaves no debt that would stop the other transfers afterwards.
+        self.reserve_repair_bytes(now_us, size_bytes * bytes_per_s / URGENT_BYTES_PER_S);
+        extend_reservation(
+            &mut self.state.lock().urgent_reserved_until_us,
+            now_us,
+            size_bytes,
+            URGENT_BYTES_PER_S,
+        )
     }
 
     fn advance_period(&self, now_us: u64) {

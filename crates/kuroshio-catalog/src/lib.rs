@@ -90,5 +90,6 @@ pub use storage::*;
 pub use succession::AuthorizedDatabase;
 pub use token::*;
 pub use token_hash::TokenHash;
+pub use token_lease::LEASE_EXPIRY_DELAY;
 pub use token_transfer::{ExportedToken, Rebinding};
 pub use topology::*;

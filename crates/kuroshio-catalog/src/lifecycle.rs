@@ -451,7 +451,14 @@ impl Lifecycle {
         let topology = self.cache.get_topology();
         let (lost, pending): (Vec<_>, Vec<_>) =
             pending.into_iter().partition(|(_, record)| topology.is_shard_lost(record.route.shard));
-        let (mut confirmed, mut identities) = (Vec::new(), Vec::new());
+        // The shard was sealed before this creation could reach it.
+        let (refused, lost): (Vec<_>, Vec<_>) = (lost.into_iter()).partition(|(_, record)| {
+            record.is_first_creation() && topology.is_shard_removed(record.route.shard)
+        });
+        let abandon_record =
+            |(index, record)| (index, DatabaseRecord { state: DatabaseState::Abandoned, ..record });
+        let (mut confirmed, mut identities) =
+            (Vec::from_iter(refused.into_iter().map(abandon_record)), Vec::new());
         let mut confirm_record = |index, mut record: DatabaseRecord, status: Option<&DatabaseStatus>| {
             if record.state == DatabaseState::Deleting {
                 identities.push(build_identity_mutation(&record, DatabaseIdentity::new(&record, status)));

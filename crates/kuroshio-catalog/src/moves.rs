@@ -47,6 +47,12 @@ pub struct MoveTarget {
 }
 
 impl DatabaseRecord {
+    /// Iterates over the shards that have or may get the database or its tombstone.
+    pub fn iter_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        let shard = (self.state != DatabaseState::Abandoned).then_some(self.route.shard);
+        shard.into_iter().chain(self.move_target.map(|target| target.shard))
+    }
+
     /// Returns the record without an unfinished move, at `activated_target` if there is one.
     pub(crate) fn end_move(&self, activated_target: Option<MoveTarget>) -> Self {
         let mut ended = Self { move_target: None, ..self.clone() };
@@ -124,8 +130,8 @@ impl Catalog {
         self.start_move(name, Destination::Shard(shard), None, |_| Ok(())).await
     }
 
-    /// Starts a move to `target` only if the database is at rest on `source`, so that a controller with an outdated
-    /// plan never undoes a user's move. Returns whether it did.
+    /// Starts a move to `target` only if the database or its tombstone is at rest on `source`, so that a controller with
+    /// an outdated plan never undoes a user's move. Returns whether it did.
     pub async fn rebalance_database(
         &self,
         name: &str,
@@ -134,7 +140,7 @@ impl Catalog {
     ) -> Result<bool, RequestError> {
         let stored = self.lifecycle.read_database(name).await?;
         let DatabaseRecord { route, state, move_target, .. } = *stored.record;
-        let is_at_rest = route.shard == source && state == DatabaseState::Active && move_target.is_none();
+        let is_at_rest = route.shard == source && !state.is_pending() && move_target.is_none();
         Ok(is_at_rest && self.begin_move(&stored, Destination::Shard(target)).await?)
     }
 

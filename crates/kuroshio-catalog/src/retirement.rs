@@ -36,9 +36,14 @@ pub struct RegionDatabases {
 }
 
 impl Topology {
-    /// Returns whether `shard` had all its replicas in a region that is now retired.
+    /// Returns whether `shard` never answers again: it had all its replicas in a region that is now retired, or is removed.
     pub fn is_shard_lost(&self, shard: ShardId) -> bool {
         self.shards.get(&shard).is_some_and(|record| record.state == ShardState::Lost)
+            || self.is_shard_removed(shard)
+    }
+
+    pub(crate) fn is_shard_removed(&self, shard: ShardId) -> bool {
+        self.shards.get(&shard).is_some_and(|record| record.state == ShardState::Removed)
     }
 
     /// Returns whether an operator has retired `region`.

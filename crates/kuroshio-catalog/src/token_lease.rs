@@ -15,8 +15,8 @@ use parking_lot::RwLock;
 use crate::read_lease::{LEASE_DURATION, RENEWAL_INTERVAL};
 use crate::{Catalog, Freshness, get_control_shard};
 
-/// [`LEASE_DURATION`], and a margin for clocks that run at different rates.
-pub(crate) const LEASE_EXPIRY_DELAY: Duration = LEASE_DURATION.saturating_add(Duration::from_secs(1));
+/// The duration of a token lease, and a margin for clocks that run at different rates.
+pub const LEASE_EXPIRY_DELAY: Duration = LEASE_DURATION.saturating_add(Duration::from_secs(1));
 /// The time without an answer after which a renewal also asks other shards.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// A later answer would leave too little of the lease.

@@ -48,6 +48,8 @@ pub enum ShardState {
     Abandoned,
     /// All replicas were in a region that is now retired.
     Lost,
+    /// The shard was sealed while no record named it, and nodes delete its replicas. It requires cluster version 9.
+    Removed,
 }
 
 /// The databases that a shard is for.
@@ -59,8 +61,8 @@ pub enum ShardPurpose {
     Shared,
     /// The hot or large database with this name.
     Dedicated(String),
-    /// None, until a hot or large database needs a shard. A shard is never deleted, because it forwards the
-    /// requests for the databases that have left it.
+    /// None. The shard forwards the requests for the databases that have left it, until a hot or large database needs a
+    /// shard, or it is removed.
     Vacant,
 }
 
@@ -118,10 +120,15 @@ impl ShardRecord {
     /// Returns what `node` does with its replica.
     pub fn select_replica_action(&self, node: NodeId) -> ReplicaAction {
         match self.state {
-            ShardState::Abandoned => ReplicaAction::Discard,
+            _ if self.is_discarded() => ReplicaAction::Discard,
             _ if self.iter_nodes().any(|other| other == node) => ReplicaAction::Open,
             _ => ReplicaAction::AddPeers,
         }
+    }
+
+    /// Returns whether the shard has ended, and no node may keep a replica of it.
+    pub fn is_discarded(&self) -> bool {
+        matches!(self.state, ShardState::Abandoned | ShardState::Removed)
     }
 
     /// Returns whether the shard has had a leader, and so may hold databases.

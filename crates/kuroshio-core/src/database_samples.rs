@@ -1,14 +1,17 @@
-//! The CPU time of each database, for placement.
+//! What placement samples: the state of each replica, and the CPU time of each database.
 //!
 //! A turn serves many databases, so only a shard's time is measured. Its databases share that time by their estimated work.
 //! The host adds the time of the jobs that serve one database, such as scans.
 
+use std::collections::BTreeMap;
+
 use futures::channel::oneshot;
-use kuroshio_placement::DatabaseSample;
-use kuroshio_proto::ShardId;
+use kuroshio_placement::{DatabaseSample, ReplicaSample};
+use kuroshio_proto::{NodeId, ShardId};
+use kuroshio_replica::{ReplicaStatus, Role};
 use kuroshio_state::DatabaseLoad;
 
-use crate::{NodeCore, Outputs, ShardInput};
+use crate::{NodeCore, Outputs, ShardInput, ShardReport};
 
 /// Twice the cost of a row that is not cached. More time is not due to requests, but to a move, a purge or an expiry.
 const MAX_CPU_US_PER_WORK_UNIT: f64 = 100.0;
@@ -23,7 +26,40 @@ fn apportion_cpu_time(loads: Vec<DatabaseLoad>, shard_cpu_us: u64) -> Vec<Databa
     loads.into_iter().map(convert_load).collect()
 }
 
+/// Returns whether the replica has yet to take part in the founding of its shard, and knows of no commit.
+fn awaits_founding(status: &ReplicaStatus) -> bool {
+    status.role == Role::Recovering && status.last_index == 0 && !status.lacks_commits
+}
+
+impl ShardInput {
+    /// Returns the input for [`kuroshio_placement::PlacementHost::found_shard_without`].
+    pub fn from_absent_founders(absent_nodes: Vec<NodeId>) -> Self {
+        Self::from_call(move |replica, now| {
+            if awaits_founding(&replica.get_status()) {
+                replica.force_recovery(now, &absent_nodes);
+            }
+        })
+    }
+}
+
 impl NodeCore {
+    /// Returns the state of each replica. `estimate_bytes` returns the size of one on disk.
+    pub fn sample_replicas(
+        &self,
+        estimate_bytes: impl Fn(ShardId) -> u64,
+    ) -> BTreeMap<ShardId, ReplicaSample> {
+        let build_sample = |shard, ShardReport { status, metrics, .. }: &ShardReport| ReplicaSample {
+            size_bytes: estimate_bytes(shard),
+            snapshot_bytes: status.is_installing_snapshot.then_some(status.snapshot_bytes),
+            compacted_index: status.compacted_index,
+            last_index: status.last_index,
+            log_bytes: metrics.log_bytes,
+            awaited_founders: if awaits_founding(status) { status.waiting_for.clone() } else { Vec::new() },
+        };
+        let reports = self.list_shard_reports().into_iter();
+        reports.map(|(shard, report)| (shard, build_sample(shard, &report))).collect()
+    }
+
     /// Requests the use of each database of `shard` since the last call. The receiver is cancelled unless the replica is a
     /// serving leader.
     pub fn sample_databases(

@@ -34,8 +34,6 @@ pub enum ShardInput {
     JobFinished(JobResult),
     /// Fetches of this Raft term have ended. Each result has the id of its fetch.
     BaseFetched(u64, Vec<(u64, BaseResult)>),
-    /// The shard's founding was abandoned.
-    Discard,
     /// See [`ShardInput::from_call`].
     Call(ReplicaCall),
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 
 use kuroshio_proto::{IncomingRequest, Now, ReplyAddress};
 use kuroshio_replica::{Replica, ReplicaOutput, Watermark};
-use kuroshio_storage::{LogRecord, StorageError};
+use kuroshio_storage::StorageError;
 
 use crate::replica_memory::MemoryShare;
 use crate::{ShardHandle, ShardInput, WatermarkTable};
@@ -98,12 +98,6 @@ impl ShardLoop {
                     self.replica.handle_probe_result(now, probe, result)
                 }
                 ShardInput::Call(call) => call(&mut self.replica, now),
-                ShardInput::Discard => {
-                    let records = vec![LogRecord::Remove { shard: self.handle.shard }];
-                    outputs.push(ReplicaOutput::AppendLog { write_id: 0, records, needs_sync: false });
-                    outputs.push(ReplicaOutput::Removed);
-                    return Ok(());
-                }
             }
         }
         self.submit_requests(now);

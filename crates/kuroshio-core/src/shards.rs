@@ -6,9 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kuroshio_catalog::{
-    Catalog, Freshness, ReplicaAction, ShardRecord, ShardState, Topology, get_control_shard,
-};
+use kuroshio_catalog::{Catalog, Freshness, ReplicaAction, ShardRecord, Topology, get_control_shard};
 use kuroshio_placement::list_watermark_regions;
 use kuroshio_proto::{NodeId, Now, ShardId};
 use kuroshio_replica::{
@@ -152,7 +150,9 @@ impl NodeCore {
         for record in topology.shards.values() {
             match (record.select_replica_action(self.config.node), open_shards.get(&record.id)) {
                 (_, None) => self.open_listed_shard(record, outputs),
-                (ReplicaAction::Discard, Some(handle)) => handle.send_input(ShardInput::Discard, outputs),
+                (ReplicaAction::Discard, Some(handle)) => {
+                    handle.send_input(ShardInput::from_call(|replica, _| replica.discard_shard()), outputs)
+                }
                 (ReplicaAction::Open | ReplicaAction::AddPeers, Some(handle)) => {
                     let catalog_view = view.build_catalog_view(record.id);
                     let timing = self
@@ -290,9 +290,9 @@ impl NodeCore {
     /// that has lost its data.
     fn permits_empty_replica(&self, shard: ShardId, cause: OpeningCause) -> bool {
         let view = self.view.lock();
-        let state = view.topology.shards.get(&shard).map(|record| record.state);
-        state.map_or(!view.is_from_catalog || cause == OpeningCause::ExistingShard, |state| {
-            state != ShardState::Abandoned
+        let record = view.topology.shards.get(&shard);
+        record.map_or(!view.is_from_catalog || cause == OpeningCause::ExistingShard, |record| {
+            !record.is_discarded()
         })
     }
 

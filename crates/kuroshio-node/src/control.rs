@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{self, BoxFuture};
 use kuroshio_core::{ShardInput, TopologyView};
-use kuroshio_placement::{NodeSample, PlacementHost, ShardSample};
+use kuroshio_placement::{DiskCapacity, NodeSample, PlacementHost, PlacementStatus, ShardSample};
 use kuroshio_proto::{DatabaseId, DiskId, EntryPosition, NodeId, RegionId, ShardId};
 use kuroshio_replica::Role;
 
@@ -123,18 +123,29 @@ impl PlacementHost for Node {
         self.update_core(|core, _, outputs| core.send_shard_input(shard, call, outputs));
     }
 
+    fn found_shard_without(&self, shard: ShardId, absent_nodes: Vec<NodeId>) {
+        let input = ShardInput::from_absent_founders(absent_nodes);
+        self.update_core(|core, _, outputs| core.send_shard_input(shard, input, outputs));
+    }
+
+    fn publish_status(&self, status: Option<PlacementStatus>) {
+        *self.placement_status.lock() = status;
+    }
+
     fn sample_node(&self) -> BoxFuture<'_, NodeSample> {
         Box::pin(async {
             let led_shards =
                 self.core.list_shard_reports().into_keys().filter(|&shard| self.is_shard_leader(shard));
             let mut shards = future::join_all(led_shards.map(|shard| self.sample_shard(shard))).await;
             self.activity.record_database_samples(shards.iter_mut().flatten());
-            // The fixed part of the reserve counts twice, so that replicas leave a filling disk before it refuses writes.
             let disk = *self.disk.lock();
-            let spare_bytes = disk.free_bytes.saturating_sub(2 * disk.reserve_bytes - disk.compaction_bytes);
+            let usable_bytes =
+                (self.store.measure_file_bytes() + disk.free_bytes).saturating_sub(disk.reserve_bytes);
             NodeSample {
                 disk: self.directory.get_disk(),
-                spare_bytes,
+                spare_bytes: disk.free_bytes.saturating_sub(disk.reserve_bytes),
+                capacity: DiskCapacity { total_bytes: disk.total_bytes, usable_bytes },
+                replicas: self.core.sample_replicas(|shard| self.store.estimate_shard_bytes(shard)),
                 used_cores: self.activity.get_recent_window().compute_used_cores(),
                 log_stall_us: self.budget.get_log_stall_us(),
                 shards: shards.into_iter().flatten().collect(),

@@ -190,6 +190,8 @@ impl Node {
             latencies: list_latency_reports(&topology, &window),
             databases: self.list_database_reports(),
             largest_databases: self.list_largest_databases(),
+            transfers: self.list_transfer_reports(&topology),
+            obstacles: self.list_obstacle_reports(&topology),
         }
     }
 

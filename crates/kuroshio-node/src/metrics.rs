@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use kuroshio_gateway::NodeInspector;
 use kuroshio_pipeline::PipelineMetrics;
+use kuroshio_placement::Task;
 use kuroshio_replica::Role;
 use kuroshio_storage::Table;
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder};
@@ -64,6 +65,7 @@ pub(crate) fn render_metrics(node: &Node) -> String {
     register_latency_metrics(registry, node);
     register_shard_metrics(registry, node);
     register_network_metrics(registry, node);
+    register_placement_metrics(registry, node);
     register_storage_metrics(registry, node);
     encode_registry(&root)
 }
@@ -269,6 +271,17 @@ fn register_network_metrics(registry: &mut Registry, node: &Node) {
         add_counter "link_sent_packets" "UDP packets sent" = link.sent_packet_count;
         add_counter "link_lost_packets" "UDP packets that were not acknowledged" = link.lost_packet_count;
         add_counter "link_sent_bytes" "Bytes sent" = link.sent_bytes;
+    });
+}
+
+fn register_placement_metrics(registry: &mut Registry, node: &Node) {
+    let Some(status) = node.placement_status.lock().clone() else { return };
+    let tasks = Task::ALL.map(|task| (vec![("task", task.get_name().to_owned())], task));
+    let iter_obstacles = |task| status.obstacles.iter().filter(move |obstacle| obstacle.task == task);
+    register_metrics!(registry, tasks, |task| {
+        add_gauge "placement_transfers" "Replicas that are being copied, or wait for that" = status.transfers.iter().filter(|transfer| transfer.task == *task).count();
+        add_gauge "placement_obstacles" "Changes that cannot proceed" = iter_obstacles(*task).count();
+        add_gauge "placement_missing_bytes" "The most disk space that one of them lacks" = iter_obstacles(*task).map(|obstacle| obstacle.missing_bytes).max().unwrap_or(0);
     });
 }
 

@@ -78,6 +78,8 @@ pub(crate) struct Node {
     /// The latest measurement.
     pub disk: Mutex<DiskReport>,
     pub disk_budget: Arc<DiskBudget>,
+    /// The result of the last round, while this node is its region's controller.
+    pub placement_status: Mutex<Option<kuroshio_placement::PlacementStatus>>,
     pub survey: StatusSurvey,
     pub watermark_errors: Mutex<WatermarkErrors>,
     /// The catalog and the transport both call back into the node, so they are set after its construction.
@@ -187,6 +189,7 @@ impl Node {
             activity: Activity::default(),
             scan_monitor: Arc::default(),
             disk: Mutex::default(),
+            placement_status: Mutex::default(),
             disk_budget,
             survey: StatusSurvey::default(),
             watermark_errors: Mutex::default(),

@@ -15,6 +15,7 @@ use crate::capacity::{DatabaseSize, list_capacity_notices};
 use crate::clock::describe_lead;
 use crate::cluster_version::describe_upgrade;
 use crate::conflicting_histories::list_history_conflicts;
+use crate::placement_status::{ObstacleReport, TransferReport, describe_placement};
 use crate::slow_nodes::list_slow_node_notices;
 
 /// It exceeds the time between the first and the last answer of 1,000 nodes, of which some time out.
@@ -80,6 +81,10 @@ pub struct NodeStatus {
     pub databases: Vec<DatabaseReport>,
     /// The largest database of each shard that it leads, by shard.
     pub largest_databases: BTreeMap<String, DatabaseSize>,
+    /// On a controller, the replicas of its region that are being copied or wait for that.
+    pub transfers: Vec<TransferReport>,
+    /// On a controller, the changes in its region that cannot proceed.
+    pub obstacles: Vec<ObstacleReport>,
 }
 
 /// The space of a file system.
@@ -241,8 +246,8 @@ pub struct ClusterStatus {
     /// Everything that is unhealthy, as `NODE: CAUSE`, `region NAME: CAUSE`, `shard S: CAUSE` or `catalog: CAUSE`. It is empty
     /// in a healthy cluster.
     pub problems: Vec<String>,
-    /// The failures that the cluster cannot survive by the operator's choice, the detours, the slow nodes, the databases
-    /// that are about to outgrow a disk, and an unfinished upgrade. They do not make it unhealthy.
+    /// The failures that the cluster cannot survive by the operator's choice, the detours, the slow nodes, the copies of
+    /// replicas, the blocked moves, the databases that are about to outgrow a disk, and an unfinished upgrade. They do not make it unhealthy.
     pub notices: Vec<String>,
     /// The highest cluster version that a node reports, unless none answers.
     pub cluster_version: Option<ProtocolVersion>,
@@ -377,6 +382,9 @@ impl ClusterStatus {
                 format!("{}: its requests to region {region} take a detour through {relay}", status.name)
             }));
         }
+        let (placement_problems, placement_notices) = describe_placement(&nodes);
+        problems.extend(placement_problems);
+        notices.extend(placement_notices);
         notices.extend(list_slow_node_notices(&nodes));
         notices.extend(list_capacity_notices(&nodes));
         let cluster_version =

@@ -57,6 +57,13 @@ impl NodeStore {
             + self.segmented.get_statistics().shard_bytes.get(&shard).unwrap_or(&0)
     }
 
+    /// Returns the size of the store's files, with their garbage.
+    pub fn measure_file_bytes(&self) -> u64 {
+        let table_bytes =
+            self.rocksdb.get_statistics().map_or(0, |statistics| statistics.table_file_bytes.iter().sum());
+        table_bytes + self.segmented.get_statistics().file_bytes
+    }
+
     /// Returns the store's part of a measurement of the disk. It blocks.
     pub fn measure_space(&self) -> Result<DiskSpace, StorageError> {
         let history = self.segmented.get_statistics();

@@ -13,16 +13,20 @@ use kuroshio_proto::{
 };
 
 use super::Placement;
-use super::hysteresis::Hysteresis;
+use super::hysteresis::{Condition, Hysteresis};
 use super::inventory::Inventory;
 use super::liveness::Liveness;
-use super::planner::{Observation, Plan, list_foreign_shards, plan_round, requires_remote_reports};
+use super::planner::{
+    Observation, Plan, list_foreign_shards, list_sealed_shards, plan_round, requires_remote_reports,
+};
 use super::shard_ids::allocate_index;
 
 /// The timeout of a request to a shard. It covers an election and a round trip to any region.
 const SHARD_TIMEOUT: Duration = Duration::from_secs(2);
 /// The rounds per interval after one that acted, because a change takes several rounds. The rate then decays.
 const BUSY_ROUND_RATIO: u32 = 8;
+/// The least ratio of the pause after such a round to its planning, which takes long in a large region that is filling.
+const PLANNING_PAUSE_RATIO: u64 = 20;
 /// The consecutive failed observations after which the delays start again. On a saturated node single ones are common.
 const MAX_FAILED_ROUND_COUNT: u32 = 3;
 
@@ -38,23 +42,35 @@ impl Placement<'_> {
     }
 
     pub(super) async fn run_controller(&self) {
+        // Every node notes when it first saw each founding, so that changes of the controller do not restart its timeout.
+        let mut founding_times_ms = BTreeMap::new();
         loop {
             self.catalog.get_client().get_cluster().sleep_for(self.config.get_interval()).await;
-            if self.is_controller()
-                && let Err(error) = self.control_region(self.node.get_region()).await
-            {
-                tracing::warn!(%error, "the controller cannot read the reports of its region");
+            let (topology, region) = (self.catalog.get_topology(), self.node.get_region());
+            let foundings =
+                topology.iter_region_shards(region).filter(|shard| shard.state == ShardState::Founding);
+            let get_start_ms =
+                |shard| founding_times_ms.get(&shard).copied().unwrap_or_else(|| self.read_time_ms());
+            founding_times_ms = foundings.map(|shard| (shard.id, get_start_ms(shard.id))).collect();
+            if self.is_controller() {
+                let mut hysteresis = Hysteresis::default();
+                for (&shard, &start_ms) in &founding_times_ms {
+                    hysteresis.resume_condition(Condition::UnfoundedShard(shard), start_ms);
+                }
+                if let Err(error) = self.control_region(region, hysteresis).await {
+                    tracing::warn!(%error, "the controller cannot read the reports of its region");
+                }
+                self.host.publish_status(None);
             }
         }
     }
 
     /// Runs rounds while this node leads the control shard and it works. Otherwise nodes may be unable to
     /// report, so the times in `hysteresis` end with the call.
-    async fn control_region(&self, region: RegionId) -> Result<(), RequestError> {
+    async fn control_region(&self, region: RegionId, mut hysteresis: Hysteresis) -> Result<(), RequestError> {
         let cluster = self.catalog.get_client().get_cluster();
         RegionalDatabase::Reports.create_database(self.catalog.get_client(), region, SHARD_TIMEOUT).await?;
         tracing::info!("controlling the placement of the region");
-        let mut hysteresis = Hysteresis::default();
         let mut observer = Observer { local: Liveness::new(self.config.interval_ms), remote: None };
         let mut delay = self.config.get_interval();
         let mut failed_round_count = 0;
@@ -67,9 +83,10 @@ impl Placement<'_> {
                 return result.map(drop);
             }
             if let Ok(Some(observation)) = result {
-                hysteresis.begin_round(self.read_time_ms());
+                let start_ms = self.read_time_ms();
+                hysteresis.begin_round(start_ms);
                 let shards_per_node = self.catalog.get_spec().shards_per_node;
-                let plan = plan_round(
+                let (plan, status) = plan_round(
                     &topology,
                     region,
                     shards_per_node,
@@ -77,8 +94,12 @@ impl Placement<'_> {
                     &observation,
                     &mut hysteresis,
                 );
+                self.host.publish_status(Some(status));
                 if plan != Plan::default() {
-                    delay = self.config.get_interval() / BUSY_ROUND_RATIO;
+                    let min_delay =
+                        Duration::from_millis(PLANNING_PAUSE_RATIO * (self.read_time_ms() - start_ms));
+                    delay = (self.config.get_interval() / BUSY_ROUND_RATIO)
+                        .max(min_delay.min(self.config.get_interval()));
                 }
                 if let Err(error) = self.execute_plan(&topology, region, plan).await {
                     tracing::warn!(%error, "the controller cannot record its plan");
@@ -101,7 +122,7 @@ impl Placement<'_> {
         observer: &mut Observer,
         hysteresis: &Hysteresis,
     ) -> Result<Option<Observation>, RequestError> {
-        let shards = topology.iter_region_shards(region).filter(|shard| shard.state != ShardState::Abandoned);
+        let shards = topology.iter_region_shards(region).filter(|shard| !shard.is_discarded());
         let mut statuses = self.call_shards(shards.map(|shard| (shard.id, ShardOperation::Describe))).await;
         let local_reports = self.read_reports(region, SHARD_TIMEOUT).await?;
         let Some(reports) = observer.local.select_live_reports(self.read_time_ms(), local_reports) else {
@@ -119,8 +140,15 @@ impl Placement<'_> {
         let foreign_shards = list_foreign_shards(topology, region, &reports).into_iter();
         let calls: Vec<_> = foreign_shards.map(|shard| (shard, ShardOperation::Describe)).collect();
         statuses.extend(self.call_shards(calls.into_iter()).await);
-        let databases = Inventory::from_catalog(self.catalog, topology, region, &reports);
-        let mut observation = Observation { reports, statuses, databases, ..Observation::default() };
+        let mut sealed_shards = list_sealed_shards(topology, region, &statuses);
+        // The inventory must have every record that was written before those seals.
+        if !sealed_shards.is_empty() && self.catalog.fetch_topology().await.is_err() {
+            sealed_shards.clear();
+        }
+        let databases =
+            Inventory::from_records(|visit| self.catalog.visit_databases(visit), topology, region, &reports);
+        let mut observation =
+            Observation { reports, statuses, databases, sealed_shards, ..Observation::default() };
         if requires_remote_reports(topology, region, &self.config, &observation, hysteresis) {
             let other_regions = topology.iter_current_regions().filter(|&other| other != region);
             let reads = other_regions.map(|other| self.read_reports(other, SHARD_TIMEOUT));

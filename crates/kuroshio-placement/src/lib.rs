@@ -17,6 +17,7 @@ mod remote_watermarks;
 mod report;
 mod route_confirmation;
 mod shard_ids;
+mod status;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -29,7 +30,13 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub use self::remote_watermarks::list_watermark_regions;
+pub use self::status::{Obstacle, PlacementStatus, Subject, Task, TransferProgress};
 
+/// The ratio of a disk to the largest shared shard on it. The replicas of a lost node then spread over many receivers, and
+/// each needs little space.
+const SHARDS_PER_DISK: u64 = 8;
+/// The least time after which a shard that never had a leader is founded again.
+const MIN_FOUNDING_TIMEOUT_MS: u32 = 30_000;
 /// The fraction of a hot database's cost, or of a large size, that is not worth a move.
 const NEGLIGIBLE_LOAD_FRACTION: f64 = 1.0 / 24.0;
 
@@ -41,6 +48,8 @@ pub struct PlacementConfig {
     pub interval_ms: u32,
     /// The time without a report after which a node's replicas are replaced.
     pub repair_delay_ms: u32,
+    /// The time for which most of a zone is silent before its replicas are copied into other zones.
+    pub zone_repair_delay_ms: u32,
     /// The time for which a shard's preferred leader is healthy before it gets the leadership back.
     pub leader_delay_ms: u32,
     /// The time for which an imbalance, or a hot or large database, lasts before anything moves.
@@ -66,6 +75,7 @@ impl Default for PlacementConfig {
         Self {
             interval_ms: 2_000,
             repair_delay_ms: 30_000,
+            zone_repair_delay_ms: 1_800_000,
             leader_delay_ms: 10_000,
             balance_delay_ms: 60_000,
             hot_cpu_percent: 10,
@@ -98,6 +108,10 @@ impl PlacementConfig {
         Duration::from_millis(self.interval_ms.into())
     }
 
+    fn get_founding_timeout_ms(&self) -> u32 {
+        self.repair_delay_ms.max(MIN_FOUNDING_TIMEOUT_MS)
+    }
+
     fn get_large_database_bytes(&self) -> u64 {
         u64::from(self.large_database_mib) << 20
     }
@@ -112,6 +126,11 @@ impl PlacementConfig {
     fn get_negligible_load(&self) -> [f64; 2] {
         [1.0, self.get_large_database_bytes() as f64].map(|threshold| threshold * NEGLIGIBLE_LOAD_FRACTION)
     }
+}
+
+/// Returns the size on disk that a shared shard may have on a file system of `total_bytes`.
+fn compute_shard_limit_bytes(total_bytes: u64) -> u64 {
+    total_bytes / SHARDS_PER_DISK
 }
 
 /// The use of one database since the previous sample.
@@ -129,6 +148,13 @@ pub struct DatabaseSample {
     pub feed_bytes: u64,
 }
 
+impl DatabaseSample {
+    /// Returns the uncompressed size of the rows and the feed.
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.size_bytes + self.feed_bytes
+    }
+}
+
 /// The use of a shard that the node leads.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ShardSample {
@@ -140,19 +166,74 @@ pub struct ShardSample {
     pub databases: Vec<DatabaseSample>,
 }
 
+/// The state of one replica.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaSample {
+    /// Its approximate size on disk.
+    pub size_bytes: u64,
+    /// The uncompressed size that has arrived, while it has an incomplete snapshot.
+    pub snapshot_bytes: Option<u64>,
+    /// The index up to which its log is truncated.
+    pub compacted_index: u64,
+    /// The index of its last entry.
+    pub last_index: u64,
+    /// The size of its retained entries.
+    pub log_bytes: u64,
+    /// The nodes for which it waits, if its log is empty and it knows of no commit. Only its own node needs them.
+    #[serde(skip)]
+    pub awaited_founders: Vec<NodeId>,
+}
+
+impl ReplicaSample {
+    /// Returns how much of a shard with `stored_bytes` has arrived.
+    fn estimate_copied_bytes(&self, stored_bytes: u64) -> u64 {
+        self.snapshot_bytes.unwrap_or(if self.last_index > 0 { stored_bytes } else { 0 }).min(stored_bytes)
+    }
+}
+
+/// The size of a node's file system.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskCapacity {
+    /// All of it.
+    pub total_bytes: u64,
+    /// The part that is neither reserved nor taken by other programs.
+    pub usable_bytes: u64,
+}
+
 /// The use of a node.
 #[derive(Debug, Clone, PartialEq)]
 pub struct NodeSample {
     /// The current lifetime of the data directory.
     pub disk: DiskId,
-    /// The free disk space that further replicas may take. A node with 0 gives replicas away.
+    /// The free disk space above the reserve. A node with 0 gives replicas away.
     pub spare_bytes: u64,
+    /// The size of its file system.
+    pub capacity: DiskCapacity,
     /// The recent CPU time of the process per second.
     pub used_cores: f64,
     /// The time for which the log has completed none of its pending writes.
     pub log_stall_us: u64,
     /// The shards that the node leads.
     pub shards: Vec<ShardSample>,
+    /// All of its replicas.
+    pub replicas: BTreeMap<ShardId, ReplicaSample>,
+}
+
+#[cfg(test)]
+impl NodeSample {
+    /// Returns the sample of a node that leads `shard` on a file system of `total_bytes`.
+    fn from_shard(shard: ShardSample, total_bytes: u64) -> Self {
+        let (capacity, replicas) = (DiskCapacity { total_bytes, usable_bytes: total_bytes }, BTreeMap::new());
+        Self {
+            disk: DiskId(0),
+            spare_bytes: 0,
+            capacity,
+            used_cores: 0.0,
+            log_stall_us: 0,
+            shards: vec![shard],
+            replicas,
+        }
+    }
 }
 
 /// The node on which placement runs.
@@ -190,6 +271,12 @@ pub trait PlacementHost: Send + Sync {
 
     /// Tells the leader of `shard`, for each database, whether the catalog routes it there.
     fn confirm_routes(&self, shard: ShardId, results: Vec<(DatabaseId, bool)>);
+
+    /// Makes the replica of `shard` stop waiting for `absent_nodes`, if its log is still empty.
+    fn found_shard_without(&self, shard: ShardId, absent_nodes: Vec<NodeId>);
+
+    /// Takes the status of the region after each round of this node's controller, and `None` when that ends.
+    fn publish_status(&self, status: Option<PlacementStatus>);
 }
 
 /// What the tasks of placement share.
@@ -200,6 +287,8 @@ struct Placement<'a> {
     host: Arc<dyn PlacementHost>,
     /// The databases of each led shard in the latest sample.
     sampled_databases: Mutex<BTreeMap<ShardId, Vec<DatabaseId>>>,
+    /// The [`ReplicaSample::awaited_founders`] of each replica that has any in the latest sample.
+    awaited_founders: Mutex<BTreeMap<ShardId, Vec<NodeId>>>,
 }
 
 /// Reports on `node`, confirms its copy of the catalog, and whenever it leads the control shard, controls its region. It
@@ -210,9 +299,11 @@ pub async fn run_placement(
     config: PlacementConfig,
     host: Arc<dyn PlacementHost>,
 ) {
-    let placement = Placement { catalog, node, config, host, sampled_databases: Mutex::default() };
+    let (sampled_databases, awaited_founders) = Default::default();
+    let placement = Placement { catalog, node, config, host, sampled_databases, awaited_founders };
     let reporting = future::join(placement.synchronize_clock(), placement.run_reporting());
-    let control = future::join(placement.run_control_shard_founding(), placement.run_controller());
+    let founding = future::join(placement.run_control_shard_founding(), placement.run_initial_founding());
+    let control = future::join(founding, placement.run_controller());
     let is_leader = |shard| placement.host.is_shard_leader(shard);
     let list_databases = |shard| placement.sampled_databases.lock().get(&shard).cloned();
     let comparison = future::join3(

@@ -57,8 +57,7 @@ mod tests {
         let live_nodes = (0..7).map(|round: u64| {
             // Node 0 died before the first read, node 1 reports until round 2, and node 2 always does.
             let reports = [0, round.min(2), round].into_iter().zip(0..).map(|(sequence, node)| {
-                let report =
-                    NodeReport { disk: DiskId(0), spare_bytes: 0, used_cores: 0.0, shards: BTreeMap::new() };
+                let report = NodeReport::from_spare_bytes(DiskId(0), 0);
                 (NodeId(node), (Versionstamp { sequence, term: 1 }, report))
             });
             let live_reports = liveness.select_live_reports(round * 10, reports.collect())?;

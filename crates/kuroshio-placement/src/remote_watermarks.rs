@@ -212,7 +212,7 @@ impl Placement<'_> {
     }
 
     /// Returns `None` if the control shard of `region` does not answer.
-    async fn read_watermark(
+    pub(super) async fn read_watermark(
         &self,
         region: RegionId,
         shard: ShardId,

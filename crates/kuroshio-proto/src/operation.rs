@@ -307,6 +307,15 @@ pub struct ShardStatus {
     pub slow_nodes: Vec<NodeId>,
 }
 
+/// The increment of a shard's revision that seals it, or ends its seal. Other changes of the members add 1.
+pub const SEAL_REVISION_STEP: u64 = 1 << 32;
+
+/// Returns whether a shard with this revision of [`ShardOperation::SetMembers`] is *sealed*. Its leader then refuses all but
+/// shard operations, so that it can be removed. It requires cluster version 9.
+pub const fn is_revision_sealed(revision: u64) -> bool {
+    revision / SEAL_REVISION_STEP % 2 == 1
+}
+
 impl ShardStatus {
     /// Returns whether `node` is healthy and fast enough for a transfer of the leadership.
     pub fn can_lead(&self, node: NodeId) -> bool {

@@ -24,6 +24,11 @@ pub(crate) struct Throttle {
 }
 
 impl Context {
+    /// Returns whether the shard has fewer voters than its target, so that a transfer restores its redundancy.
+    pub fn lacks_voter(&self) -> bool {
+        self.membership.voters.len() < self.membership.target.len()
+    }
+
     /// Returns whether a chunk may be sent or requested.
     pub fn permits_bulk_message(&mut self) -> bool {
         let last_index = self.get_last_position().index;
@@ -51,9 +56,12 @@ impl Context {
             throttle.credit_bytes = throttle.credit_bytes.saturating_sub(size_bytes);
             return;
         }
-        let delay_us =
-            self.budget.get_bulk_rate().reserve_repair_bytes(self.clock.now.monotonic_us, size_bytes);
-        throttle.reserved_until_us =
+        let (rate, now_us) = (self.budget.get_bulk_rate(), self.clock.now.monotonic_us);
+        let delay_us = match self.lacks_voter() {
+            true => rate.reserve_urgent_bytes(now_us, size_bytes),
+            false => rate.reserve_repair_bytes(now_us, size_bytes),
+        };
+        self.throttle.reserved_until_us =
             time_us + delay_us.max(size_bytes * 1_000_000 / self.config.max_snapshot_bytes_per_s);
     }
 

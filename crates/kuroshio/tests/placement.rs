@@ -20,7 +20,7 @@ use kuroshio_verify::copy_directory;
 use serde_json::json;
 use tokio::task::JoinHandle;
 
-const FAST_PLACEMENT: &str = "--set=placement = { interval_ms = 200, repair_delay_ms = 2000, leader_delay_ms = 500, \
+const FAST_PLACEMENT: &str = "--set=placement = { interval_ms = 200, repair_delay_ms = 2000, zone_repair_delay_ms = 2000, leader_delay_ms = 500, \
                               balance_delay_ms = 1000 }";
 
 async fn start_cluster(region_count: usize, nodes_per_region: usize) -> TestCluster {
@@ -185,7 +185,7 @@ impl TestCluster {
     async fn wait_for_placement(&self, description: &str, condition: impl Fn(&Topology) -> bool) -> Topology {
         wait_until(description, async || {
             let topology = Some(self.fetch_topology().await).filter(&condition)?;
-            for shard in topology.shards.values().filter(|shard| shard.state != ShardState::Abandoned) {
+            for shard in topology.shards.values().filter(|shard| !shard.is_discarded()) {
                 let names: Vec<_> = shard.members.iter().map(|&node| topology.get_node_name(node)).collect();
                 for name in &names {
                     let status: NodeStatus = self.get_json(name, "/v1/node/status").await?;

@@ -29,6 +29,8 @@ pub struct SimulationConfig {
     pub runs_catalog: bool,
     /// The settings with which every node runs the production controller, which needs the catalog.
     pub placement: Option<PlacementConfig>,
+    /// The disks that the nodes report to their controllers. Without it, they are empty unless a fault fills them.
+    pub placement_disk: Option<crate::PlacementDisk>,
     /// The limits of every replica. The host replaces the identity, the seed and the round-trip timeouts.
     pub replica: ReplicaConfig,
     /// The settings of every router.
@@ -117,6 +119,7 @@ impl SimulationConfig {
             },
             runs_catalog: false,
             placement: None,
+            placement_disk: None,
             replica: ReplicaConfig::new(ShardId::CATALOG, NodeId(0), DiskId(0), 0),
             router: RouterConfig::default(),
             read_offload: ReadOffloadConfig::default(),

@@ -117,6 +117,7 @@ pub enum RarePath {
     MovedFromDedicatedShard,
     MovedBetweenSharedShards,
     RegionRetired,
+    ShardRemoved,
 }
 
 /// Something that the simulator counts.

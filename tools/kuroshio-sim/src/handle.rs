@@ -2,6 +2,7 @@
 //! after it has polled the task.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -9,7 +10,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::{self, BoxFuture, Either, FutureExt};
-use kuroshio_proto::{FencedRoute, NodeId, Now, Operation, OperationResult, Unknown, UnknownReason};
+use kuroshio_proto::{
+    DatabaseId, FencedRoute, NodeId, Now, Operation, OperationResult, ShardId, Unknown, UnknownReason,
+};
 use kuroshio_routing::{ClusterClient, ResultSink, Submission};
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
@@ -38,6 +41,8 @@ struct SharedState {
     duplicate_count: AtomicU64,
     commands: Mutex<Vec<Command>>,
     random: Mutex<Random>,
+    /// The shards to which each database had moved when a shard was last sealed.
+    activations: Mutex<BTreeMap<DatabaseId, Vec<ShardId>>>,
 }
 
 /// The view of a party outside the cluster, such as a client or an operator. Its clock is correct, and it
@@ -53,12 +58,22 @@ impl ClusterHandle {
             duplicate_count: AtomicU64::new(0),
             commands: Mutex::default(),
             random,
+            activations: Mutex::default(),
         }))
     }
 
     /// Returns the virtual time since the start of the run.
     pub fn get_time_us(&self) -> u64 {
         self.0.time_us.load(Ordering::Relaxed)
+    }
+
+    /// Tells the clients of the moves so far, as a gateway's catalog would. They otherwise rely on forwarding.
+    pub(crate) fn publish_activations(&self, activations: &BTreeMap<DatabaseId, Vec<ShardId>>) {
+        self.0.activations.lock().clone_from(activations);
+    }
+
+    pub(crate) fn list_published_activations(&self, database: DatabaseId) -> Vec<ShardId> {
+        self.0.activations.lock().get(&database).cloned().unwrap_or_default()
     }
 
     pub(crate) fn record_duplicate(&self) {

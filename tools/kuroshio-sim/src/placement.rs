@@ -10,8 +10,8 @@ use kuroshio_catalog::{
     ShardPurpose, ShardRecord, ShardState, Survive, Topology, get_control_shard,
 };
 use kuroshio_checker::Summary;
-use kuroshio_placement::PlacementConfig;
-use kuroshio_proto::{DiskId, NodeId, RegionId, RequestError, Route, ShardId};
+use kuroshio_placement::{PlacementConfig, PlacementStatus};
+use kuroshio_proto::{DiskId, NodeId, ProtocolVersion, RegionId, RequestError, Route, ShardId};
 use rand::Rng;
 
 use crate::machine_image::simulate_machine_image;
@@ -22,6 +22,15 @@ use crate::{DatabaseClient, Load, LoadOptions, RarePath, Simulation, SimulationC
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The least time for which an idle database keeps its dedicated shard, with [`build_fast_placement`].
 const RELEASE_DELAY_MS: u64 = 10_000;
+
+/// A disk that only placement sees, on which a few simulated rows stand for gigabytes.
+#[derive(Debug, Clone, Copy)]
+pub struct PlacementDisk {
+    /// The size of the file system.
+    pub total_bytes: u64,
+    /// The bytes on it for each byte of a row.
+    pub size_factor: u64,
+}
 
 impl SimulationConfig {
     /// Replaces the shards with the production placement, and runs the catalog and the controllers.
@@ -37,6 +46,7 @@ pub fn build_fast_placement() -> PlacementConfig {
     PlacementConfig {
         interval_ms: 300,
         repair_delay_ms: 2_000,
+        zone_repair_delay_ms: 4_000,
         leader_delay_ms: 600,
         balance_delay_ms: 1_000,
         ..PlacementConfig::default()
@@ -83,6 +93,12 @@ impl Simulation {
             let change = change.clone();
             async move { catalog.change_membership(&change).await }
         })
+    }
+
+    /// Returns the status of a running controller of `region`.
+    pub fn get_placement_status(&self, region: RegionId) -> Option<PlacementStatus> {
+        let mut nodes = self.list_nodes().into_iter().filter(|node| node.get_region() == region);
+        nodes.find_map(|node| self.get_process(node)?.placement_host.status.lock().clone())
     }
 
     /// Returns the current topology.
@@ -313,8 +329,12 @@ impl Simulation {
             let zone_count = nodes.iter().map(|node| &node.spec.zone).collect::<BTreeSet<_>>().len();
             let shards: Vec<_> = topology
                 .iter_region_shards(region)
-                .filter(|shard| !matches!(shard.state, ShardState::Abandoned | ShardState::Lost))
+                .filter(|shard| !shard.is_discarded() && shard.state != ShardState::Lost)
                 .collect();
+            let publishes_space = topology.cluster_version.active >= ProtocolVersion::V9 && !nodes.is_empty();
+            if publishes_space && topology.get_shard_limit_bytes(region).is_none() {
+                return Err(format!("region {region:?} has no shard limit"));
+            }
             if shards.len() < nodes.len() {
                 return Err(format!(
                     "region {region:?} has {} shards for {} nodes",

@@ -37,6 +37,8 @@ const LASTING_FAULT_SEED_INTERVAL: u64 = 64;
 const LOST_HISTORY_SEED_INTERVAL: u64 = 32;
 /// One seed in this many writes more than its disks hold.
 const SMALL_DISK_SEED_INTERVAL: u64 = 32;
+/// One seed in this many fills a region and empties it again, which takes as long as a managed one.
+const GROWTH_SEED_INTERVAL: u64 = 128;
 /// One seed in this many has a single partial cut, which lasts.
 const LASTING_CUT_SEED_INTERVAL: u64 = 32;
 /// One seed in this many hedges commits under a rate limit.
@@ -104,6 +106,10 @@ fn simulate_seed(seed: u64) -> RunReport {
     }
     if seed % LARGE_OUTCOME_SEED_INTERVAL == 14 {
         let (simulation, history) = simulate_large_outcomes(&mut random);
+        return build_report(simulation, history);
+    }
+    if seed % GROWTH_SEED_INTERVAL == 78 {
+        let (simulation, history) = crate::growth::simulate_growth(&mut random);
         return build_report(simulation, history);
     }
     if seed % SMALL_DISK_SEED_INTERVAL == 5 {

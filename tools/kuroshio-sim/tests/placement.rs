@@ -467,7 +467,7 @@ fn run_large_cluster(nodes_per_region: u16, database_count: usize) {
     let start = Instant::now();
     let mut simulation = start_cluster(
         &[nodes_per_region; 9],
-        PlacementConfig { repair_delay_ms: 10_000, ..Default::default() },
+        PlacementConfig { repair_delay_ms: 10_000, zone_repair_delay_ms: 10_000, ..Default::default() },
     );
     let print_step = |simulation: &Simulation, step: &str| {
         let (virtual_s, event_count) = (simulation.get_time_us() as f64 / 1e6, simulation.get_digest().0);

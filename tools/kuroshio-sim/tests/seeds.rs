@@ -63,3 +63,9 @@ fn leader_in_a_slow_region_keeps_its_shards() {
 fn placement_settles_with_loads_near_the_hot_threshold() {
     assert_runs_pass(1_109_791, 32, 60_000);
 }
+
+#[test]
+#[ignore = "each of the 300 runs takes seconds"]
+fn region_fills_and_empties_under_faults() {
+    assert_runs_pass(78, 128, 300);
+}

@@ -2,20 +2,23 @@
 //!
 //! A hot or large database that shares its shard gets a dedicated one, and a hot one gets the largest nodes. It keeps
 //! that shard until it has been far below both thresholds for ten times as long; the vacant shard then waits for the next
-//! such database. The purposes in the catalog say where each database belongs,
+//! such database, or is removed. The purposes in the catalog say where each database belongs,
 //! so a later controller finishes what an earlier one began.
 
 use std::collections::BTreeSet;
 
-use kuroshio_catalog::{DatabaseRecord, ShardPurpose, ShardRecord, ShardState};
-use kuroshio_proto::ShardId;
+use kuroshio_catalog::{DatabaseRecord, ShardPurpose, ShardRecord};
+use kuroshio_proto::{ShardId, is_revision_sealed};
 
 use super::new_shards::Demand;
-use super::{Planner, has_avoidable_deficit, iter_shared_shards};
+use super::{Planner, has_avoidable_deficit};
 use crate::PlacementConfig;
 use crate::hysteresis::Condition;
 use crate::report::{DatabaseReport, ShardReport};
+use crate::status::{Subject, Task};
 
+/// The intervals after a move within which both shards report a sample that began after it.
+const SETTLING_INTERVAL_COUNT: u32 = 2;
 /// The ratio of the delay before a database loses its dedicated shard to the delay before it gets one.
 const RELEASE_DELAY_FACTOR: u32 = 10;
 /// The fractions of the thresholds below which a database loses its dedicated shard.
@@ -31,7 +34,7 @@ fn is_dominant(config: &PlacementConfig, load: &DatabaseReport) -> bool {
 }
 
 fn build_demand(database: &DatabaseRecord, load: &DatabaseReport) -> Demand {
-    Demand { stored_bytes: load.stored_bytes, hot_source: (load.cost >= 1.0).then_some(database.route.shard) }
+    Demand { disk_bytes: load.disk_bytes, hot_source: (load.cost >= 1.0).then_some(database.route.shard) }
 }
 
 /// Returns whether a database of `report` is hot or large.
@@ -40,39 +43,38 @@ pub(super) fn has_dominant_database(config: &PlacementConfig, report: &ShardRepo
 }
 
 impl<'a> Planner<'a> {
-    fn iter_shards(&self) -> impl Iterator<Item = &'a ShardRecord> + use<'a> {
-        self.topology.iter_region_shards(self.region).filter(|shard| shard.state != ShardState::Abandoned)
+    pub(super) fn find_dedicated_shard(&self, database: &DatabaseRecord) -> Option<&'a ShardRecord> {
+        self.dedicated_shards.get(&(database.name.as_str(), database.survive)).copied()
     }
 
-    fn find_dedicated_shard(&self, database: &DatabaseRecord) -> Option<&'a ShardRecord> {
-        self.iter_shards().find(|shard| {
-            shard.survive == database.survive
-                && matches!(&shard.purpose, ShardPurpose::Dedicated(name) if *name == database.name)
-        })
-    }
-
-    /// Returns whether `shard` may send or receive a database: it is at rest in its failure domains, and takes part
-    /// in no other move.
-    pub(super) fn is_ready_for_move(&self, shard: ShardId) -> bool {
+    /// Returns whether `shard` is at rest in its failure domains, and this round has not used it.
+    pub(super) fn is_at_rest(&self, shard: ShardId) -> bool {
         self.changeable_shards.contains(&shard)
-            && !self.observation.databases.moving_shards.contains(&shard)
             && !has_avoidable_deficit(self.topology, &self.topology.shards[&shard])
             && Self::is_fully_healthy(&self.topology.shards[&shard], &self.observation.statuses[&shard])
     }
 
-    fn has_space_for_database(&self, shard: ShardId, database: &DatabaseRecord) -> bool {
-        let capacity_bytes = self.compute_move_capacity_bytes(&self.topology.shards[&shard].members);
-        self.estimate_stored_bytes(database).is_some_and(|stored_bytes| stored_bytes <= capacity_bytes)
+    /// Returns whether `shard` is at rest, and takes part in no move.
+    pub(super) fn is_ready_for_move(&self, shard: ShardId) -> bool {
+        !self.observation.databases.moving_shards.contains(&shard) && self.is_at_rest(shard)
     }
 
-    fn find_lightest_shared_shard(&self, like: &ShardRecord, database: &DatabaseRecord) -> Option<ShardId> {
-        let shards = iter_shared_shards(self.topology, self.region, like.survive)
-            .filter(|shard| self.has_space_for_database(shard.id, database));
-        let ready_shards =
-            shards.map(|shard| shard.id).filter(|&shard| shard != like.id && self.is_ready_for_move(shard));
-        ready_shards.min_by(|&a, &b| {
-            self.get_weights(a).replica_weight.total_cmp(&self.get_weights(b).replica_weight)
-        })
+    /// Returns whether the report of `shard` reflects all of its moves.
+    pub(super) fn confirm_settled_shard(&mut self, shard: ShardId) -> bool {
+        let settling_ms = SETTLING_INTERVAL_COUNT.saturating_mul(self.config.interval_ms);
+        self.observation.get_shard_report(shard).is_some()
+            && !self.observation.databases.moving_shards.contains(&shard)
+            && self.hysteresis.confirm_condition(Condition::SettledShard(shard), settling_ms)
+    }
+
+    /// Returns the space that the members of `shard` lack for `database`, once its size is known.
+    fn compute_move_shortfall(&self, shard: ShardId, database: &DatabaseRecord) -> Option<u64> {
+        let capacity_bytes = self.compute_move_capacity_bytes(&self.topology.shards[&shard].members);
+        Some(self.estimate_database_size(database)?.disk_bytes.saturating_sub(capacity_bytes))
+    }
+
+    fn has_space_for_database(&self, shard: ShardId, database: &DatabaseRecord) -> bool {
+        self.compute_move_shortfall(shard, database) == Some(0)
     }
 
     pub(super) fn start_moves(&mut self, databases: &[&DatabaseRecord], target: ShardId) {
@@ -97,35 +99,45 @@ impl<'a> Planner<'a> {
                 ShardPurpose::Catalog | ShardPurpose::Vacant => {}
             }
         }
-        for database in self.observation.databases.records.values() {
-            let source = &self.topology.shards[&database.route.shard];
-            let target = match self.find_dedicated_shard(database) {
-                Some(dedicated) => Some(dedicated.id),
-                None if source.purpose == ShardPurpose::Shared => None,
-                None => self.find_lightest_shared_shard(source, database),
-            };
-            if let Some(target) = target.filter(|&target| target != source.id)
+        for database in self.observation.databases.records.values().filter(|record| record.state.is_visible())
+        {
+            let source = database.route.shard;
+            if let Some(target) =
+                self.find_dedicated_shard(database).map(|shard| shard.id).filter(|&target| target != source)
                 && self.hysteresis.permits_move(database.route)
-                && self.is_ready_for_move(source.id)
+                && self.is_ready_for_move(source)
                 && self.is_ready_for_move(target)
                 && self.request_member_reports(target)
-                && self.has_space_for_database(target, database)
             {
-                self.start_moves(&[database], target);
+                match self.compute_move_shortfall(target, database) {
+                    Some(0) => self.start_moves(&[database], target),
+                    Some(missing_bytes) => self.report_isolation_obstacle(database, missing_bytes),
+                    None => {}
+                }
             }
         }
+    }
+
+    fn report_isolation_obstacle(&mut self, database: &DatabaseRecord, missing_bytes: u64) {
+        let reason =
+            format!("no nodes have the disk space for a dedicated shard of database {:?}", database.name);
+        self.report_obstacle(Task::Move, Subject::Shard(database.route.shard), reason, missing_bytes);
     }
 
     /// Vacates a dedicated shard whose database has left the region, or has long been neither hot nor large.
     fn reconcile_dedication(&mut self, shard: &ShardRecord, name: &str) {
         let databases = &self.observation.databases;
-        let is_in_region =
-            databases.records.values().any(|record| record.name == name && record.survive == shard.survive);
+        let is_in_region = (databases.records.values()).any(|record| {
+            record.name == name && record.survive == shard.survive && record.state.is_visible()
+        });
+        let max_disk_bytes =
+            RELEASE_SIZE_FRACTION * self.get_shard_limit_bytes(shard).unwrap_or(u64::MAX) as f64;
         let max_size_bytes = RELEASE_SIZE_FRACTION * self.config.get_large_database_bytes() as f64;
         // A database that is yet to arrive is neither counted nor reported.
         let is_idle = databases.counts.contains_key(&shard.id)
             && self.observation.get_shard_report(shard.id).is_some_and(|report| {
                 report.cost < RELEASE_COST_FRACTION
+                    && (report.projected_bytes as f64) < max_disk_bytes
                     && report.databases.iter().all(|load| (load.size_bytes as f64) < max_size_bytes)
             });
         let delay_ms = self.config.balance_delay_ms.saturating_mul(RELEASE_DELAY_FACTOR);
@@ -170,9 +182,16 @@ impl<'a> Planner<'a> {
             };
             if !(is_shared || has_larger_nodes)
                 || !self.hysteresis.confirm_condition(Condition::DominantDatabase(load.database), delay_ms)
-                || !self.can_isolate_database(database, load)
-                || !claimed_shards.insert(shard.id)
             {
+                continue;
+            }
+            if !self.can_isolate_database(database, load) {
+                if let missing_bytes @ 1.. = self.compute_founding_shortfall(demand) {
+                    self.report_isolation_obstacle(database, missing_bytes);
+                }
+                continue;
+            }
+            if !claimed_shards.insert(shard.id) {
                 continue;
             }
             let purpose = ShardPurpose::Dedicated(database.name.clone());
@@ -199,6 +218,7 @@ impl<'a> Planner<'a> {
     fn find_vacant_shard(&self, database: &DatabaseRecord, demand: Demand) -> Option<&'a ShardRecord> {
         self.iter_shards().find(|shard| {
             shard.purpose == ShardPurpose::Vacant
+                && !is_revision_sealed(shard.revision)
                 && shard.survive == database.survive
                 && self.has_space_for_database(shard.id, database)
                 && self.is_ready_for_move(shard.id)

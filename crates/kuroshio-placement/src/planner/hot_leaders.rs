@@ -44,8 +44,7 @@ impl Planner<'_> {
 
     /// Records the hot shards of the region with their current leaders, the most costly first.
     pub(super) fn record_hot_leaders(&mut self) {
-        let nodes = self.topology.iter_region_nodes(self.region).map(|node| node.spec.id);
-        let nodes: Vec<_> = nodes.filter(|&node| self.is_available(node)).collect();
+        let nodes: Vec<_> = self.iter_available_nodes().collect();
         let core_count: usize = nodes.iter().map(|&node| self.get_core_count(node)).sum();
         let shards: Vec<_> = self.topology.iter_region_shards(self.region).map(|shard| shard.id).collect();
         let total_cost: f64 = shards.iter().map(|&shard| self.get_latest_cost(shard)).sum();

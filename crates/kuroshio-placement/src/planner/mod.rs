@@ -1,8 +1,9 @@
 //! The decisions of one round, as a pure function of the topology, an observation and the age of each condition.
 //!
 //! In order of priority, a round marks dead nodes, advances the changes that are under way, replaces dead and
-//! draining replicas, founds shards, improves the spread, separates hot leaders, moves databases, and balances the
-//! nodes. It changes each shard at most once and by at most one member, and only while that shard has a leader.
+//! draining replicas, founds shards, improves the spread, evens out the disks, separates hot leaders, moves databases,
+//! removes shards, and balances the load.
+//! It changes each shard at most once and by at most one member, and only while that shard has a leader.
 //! Each node paces its own transfers, so repairs start together, on as many nodes as possible. Optional transfers
 //! use only nodes that have no other.
 //!
@@ -13,37 +14,43 @@
 mod balance;
 mod databases;
 mod hot_leaders;
-mod move_space;
 mod new_shards;
+mod progress;
+mod removal;
+mod repairs;
 mod replicas;
+mod shard_sizes;
 mod shared_shards;
+mod space;
 #[cfg(test)]
 mod tests;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kuroshio_catalog::{
-    NodeRecord, REPLICA_COUNT, Record, ShardPurpose, ShardRecord, ShardState, Survive, Topology,
+    NodeRecord, NodeSpec, REPLICA_COUNT, Record, ShardPurpose, ShardRecord, ShardState, Survive, Topology,
     get_control_shard,
 };
-use kuroshio_proto::{NodeId, RegionId, ShardId, ShardOperation, ShardStatus};
+use kuroshio_proto::{NodeId, RegionId, ShardId, ShardOperation, ShardStatus, is_revision_sealed};
 
 use self::databases::has_dominant_database;
 use self::replicas::Transfer;
 use self::shared_shards::has_region_shard_shortage;
-use super::PlacementConfig;
+pub(super) use self::space::Size;
 use super::hysteresis::{Condition, Hysteresis};
 use super::inventory::Inventory;
 use super::report::{NodeReport, ShardReport};
+use super::{PlacementConfig, PlacementStatus, ReplicaSample};
 
 /// The records of one round. They fit in one bundle; the next round plans the others again.
 const MAX_RECORD_COUNT: usize = 256;
-/// The least time after which a shard that never had a leader is abandoned.
-const MIN_FOUNDING_TIMEOUT_MS: u32 = 30_000;
-/// The bound on the growth of that timeout, as a power of two.
+/// The moves of one round, above which it starts no further ones. Each writes the catalog twice.
+const MAX_MOVE_COUNT: usize = 512;
+/// The bound on the growth of the timeout of a founding, as a power of two.
 const MAX_FOUNDING_BACKOFF_EXPONENT: usize = 10;
 /// The intervals after which a live node's report includes the disk space of a transfer that has ended.
-const TRANSFER_RETENTION_INTERVAL_COUNT: u64 = 4;
+const REPORT_DELAY_INTERVAL_COUNT: u32 = 4;
 /// The share of its cores above which a node receives nothing for balance.
 const SATURATED_CPU_FRACTION: f64 = 0.7;
 
@@ -59,12 +66,18 @@ pub(super) struct Observation {
     /// The region's shards that have a leader, and those of [`list_foreign_shards`].
     pub statuses: BTreeMap<ShardId, ShardStatus>,
     pub databases: Inventory,
+    /// The result of [`list_sealed_shards`], if `databases` has every record that was written before `statuses` were read.
+    pub sealed_shards: BTreeSet<ShardId>,
 }
 
 impl Observation {
     /// Returns the report of the shard's leader.
     fn get_shard_report(&self, shard: ShardId) -> Option<&ShardReport> {
         self.reports.get(&self.statuses.get(&shard)?.leader)?.shards.get(&shard)
+    }
+
+    fn get_replica(&self, node: NodeId, shard: ShardId) -> Option<&ReplicaSample> {
+        self.reports.get(&node)?.replicas.get(&shard)
     }
 
     fn is_node_full(&self, node: NodeId) -> bool {
@@ -84,6 +97,19 @@ pub(super) fn list_foreign_shards(
     let held_shards = full_nodes.flat_map(|(&node, _)| topology.iter_node_shards(node)).map(|shard| shard.id);
     let shards = led_shards.chain(held_shards);
     shards.filter(|shard| shard.get_region() != region && topology.shards.contains_key(shard)).collect()
+}
+
+/// Returns the shards of `region` that have committed the seal of their record.
+pub(super) fn list_sealed_shards(
+    topology: &Topology,
+    region: RegionId,
+    statuses: &BTreeMap<ShardId, ShardStatus>,
+) -> BTreeSet<ShardId> {
+    let shards = topology.iter_region_shards(region).filter(|shard| {
+        is_revision_sealed(shard.revision)
+            && statuses.get(&shard.id).is_some_and(|status| status.revision == shard.revision)
+    });
+    shards.map(|shard| shard.id).collect()
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -155,15 +181,25 @@ fn iter_shared_shards(
     survive: Survive,
 ) -> impl Iterator<Item = &ShardRecord> {
     topology.iter_region_shards(region).filter(move |shard| {
-        shard.survive == survive
-            && shard.purpose == ShardPurpose::Shared
-            && shard.state != ShardState::Abandoned
+        shard.survive == survive && shard.purpose == ShardPurpose::Shared && !shard.is_discarded()
     })
 }
 
 fn lacks_region_shard(topology: &Topology, region: RegionId) -> bool {
     topology.iter_current_regions().count() >= REPLICA_COUNT
         && iter_shared_shards(topology, region, Survive::Region).next().is_none()
+}
+
+/// Returns, for each node, the first node of its zone.
+fn list_zones(topology: &Topology) -> BTreeMap<NodeId, NodeId> {
+    let mut first_nodes: Vec<&NodeSpec> = Vec::new();
+    let zones = topology.nodes.values().map(|NodeRecord { spec, .. }| {
+        let first_node =
+            first_nodes.iter().rfind(|first| first.shares_domain(spec, Survive::Zone)).map(|first| first.id);
+        first_nodes.extend(first_node.is_none().then_some(spec));
+        (spec.id, first_node.unwrap_or(spec.id))
+    });
+    zones.collect()
 }
 
 /// Plans one round for `region`.
@@ -174,32 +210,38 @@ pub(super) fn plan_round(
     config: &PlacementConfig,
     observation: &Observation,
     hysteresis: &mut Hysteresis,
-) -> Plan {
+) -> (Plan, PlacementStatus) {
     let mut planner = Planner::new(topology, region, config, observation, hysteresis);
-    planner.record_shard_sizes();
     planner.count_unfinished_moves();
     planner.mark_dead_nodes();
     for shard in topology.iter_region_shards(region).chain(planner.list_adopted_shards()) {
         planner.advance_shard(shard);
     }
+    planner.report_leaderless_shards();
     planner.repair_shards();
     planner.create_missing_shards(shards_per_node);
     planner.improve_spread();
+    planner.balance_disks();
     planner.changeable_shards.retain(|shard| shard.get_region() == region);
     planner.record_hot_leaders();
     planner.separate_hot_leaders();
     planner.place_databases();
-    planner.balance_databases(Survive::Zone);
-    planner.balance_databases(Survive::Region);
+    for survive in [Survive::Zone, Survive::Region] {
+        planner.shrink_shards(survive);
+        planner.balance_databases(survive);
+    }
+    planner.remove_surplus_shards(shards_per_node);
     planner.balance_replicas();
     planner.balance_leaders();
     planner.return_leaderships();
-    let retention_ms = planner.get_transfer_retention_ms();
+    planner.publish_region_space();
+    let retention_ms = planner.get_report_delay_ms();
     for transfer in &planner.transfers {
         planner.hysteresis.record_transfer(transfer.receiver, transfer.shard, retention_ms);
     }
     planner.plan.records.truncate(MAX_RECORD_COUNT);
-    planner.plan
+    let status = planner.finish_status();
+    (planner.plan, status)
 }
 
 /// The sums of the weights of a node's shards.
@@ -207,6 +249,11 @@ pub(super) fn plan_round(
 struct NodeLoad {
     replica_weight: f64,
     leader_weight: f64,
+    projected_bytes: f64,
+    /// Like `projected_bytes`, but a shared shard counts as at least the mean one, to which a new one soon grows.
+    expected_bytes: f64,
+    /// The projected size of the replicas that the node keeps until their replacements are complete.
+    departing_bytes: f64,
 }
 
 struct Planner<'a> {
@@ -217,20 +264,34 @@ struct Planner<'a> {
     hysteresis: &'a mut Hysteresis,
     /// The loads with this round's changes so far.
     loads: BTreeMap<NodeId, NodeLoad>,
+    /// For each node, the first node of its zone.
+    zones: BTreeMap<NodeId, NodeId>,
+    /// The region's dedicated shards, by the name and the mode of their database.
+    dedicated_shards: BTreeMap<(&'a str, Survive), &'a ShardRecord>,
     /// The nodes that have been silent for the repair delay.
     dead_nodes: BTreeSet<NodeId>,
     transfers: Vec<Transfer>,
-    /// For each node, the stored bytes of the planned, unfinished and recent moves to its shards.
-    move_bytes: BTreeMap<NodeId, u64>,
+    /// The size of the planned, unfinished and recent moves to each shard, and to the shards of each node.
+    shard_arrivals: BTreeMap<ShardId, Size>,
+    node_arrivals: BTreeMap<NodeId, Size>,
+    /// The mean projected size of the region's shared shards.
+    mean_shard_bytes: f64,
+    /// The mean fill of its available nodes, before this round's changes.
+    mean_fill: f64,
+    /// For each pair of a preferred leader and another member, in both orders, the number of such shards.
+    pair_counts: BTreeMap<(NodeId, NodeId), i32>,
     /// The members that are no voters, and whose catch-up is not worth waiting for.
     stalled_members: BTreeSet<(ShardId, NodeId)>,
     /// The nodes that are leaving a shard.
     departing_nodes: BTreeSet<NodeId>,
+    /// The nodes that are too full, and that no move of a replica helps.
+    unrelieved_nodes: BTreeSet<NodeId>,
     /// The shards that have a leader, no pending work and no change in this round.
     changeable_shards: BTreeSet<ShardId>,
     /// The index of the region's last shard. The next ones are provisional, and the controller replaces them.
     last_shard_index: u16,
     plan: Plan,
+    status: PlacementStatus,
 }
 
 impl<'a> Planner<'a> {
@@ -248,52 +309,113 @@ impl<'a> Planner<'a> {
             observation,
             hysteresis,
             loads: topology.nodes.keys().map(|&node| (node, NodeLoad::default())).collect(),
+            zones: list_zones(topology),
+            dedicated_shards: (topology.iter_region_shards(region).filter(|shard| !shard.is_discarded()))
+                .filter_map(|shard| match &shard.purpose {
+                    ShardPurpose::Dedicated(name) => Some(((name.as_str(), shard.survive), shard)),
+                    _ => None,
+                })
+                .collect(),
             dead_nodes: BTreeSet::new(),
             transfers: Vec::new(),
-            move_bytes: BTreeMap::new(),
+            shard_arrivals: BTreeMap::new(),
+            node_arrivals: BTreeMap::new(),
+            mean_shard_bytes: 0.0,
+            mean_fill: 0.0,
+            pair_counts: BTreeMap::new(),
             stalled_members: BTreeSet::new(),
             departing_nodes: topology
                 .shards
                 .values()
                 .flat_map(|shard| shard.departing_nodes.clone())
                 .collect(),
+            unrelieved_nodes: BTreeSet::new(),
             changeable_shards: BTreeSet::new(),
             last_shard_index: topology
                 .iter_region_shards(region)
                 .last()
                 .map_or(0, |shard| shard.id.get_index()),
             plan: Plan::default(),
+            status: PlacementStatus::default(),
         };
+        planner.record_shard_sizes();
+        let shards = iter_shared_shards(topology, region, Survive::Zone);
+        let sizes_bytes =
+            Vec::from_iter(shards.map(|shard| planner.get_shard_size(shard.id).projected_bytes));
+        planner.mean_shard_bytes = sizes_bytes.iter().sum::<u64>() as f64 / sizes_bytes.len().max(1) as f64;
         for shard in topology.shards.values() {
-            planner.add_load(shard, 1.0);
+            planner.add_load(shard, 1);
         }
+        planner.mean_fill = planner.compute_mean_fill();
         planner
     }
 
     /// Returns what a shard adds to the load of its nodes. An idle, empty shard has weight 1. A hot database's cost adds 2,
     /// and the size of a large database adds 1 to a replica.
     fn get_weights(&self, shard: ShardId) -> NodeLoad {
-        let (cost, size_bytes) = self
-            .observation
-            .get_shard_report(shard)
-            .map_or((0.0, 0), |report| (report.cost, report.size_bytes));
-        let leader_weight = 1.0 + 2.0 * cost;
-        let size_weight = size_bytes as f64 / self.config.get_large_database_bytes() as f64;
-        NodeLoad { replica_weight: leader_weight + size_weight, leader_weight }
-    }
-
-    /// Adds the weights of `shard`, times `factor`, to the loads of its members.
-    fn add_load(&mut self, shard: &ShardRecord, factor: f64) {
-        let weights = self.get_weights(shard.id);
-        for (index, member) in shard.members.iter().enumerate() {
-            let load = self.loads.entry(*member).or_default();
-            load.replica_weight += factor * weights.replica_weight;
-            load.leader_weight += if index == 0 { factor * weights.leader_weight } else { 0.0 };
+        let cost = self.observation.get_shard_report(shard).map_or(0.0, |report| report.cost);
+        let (leader_weight, size) = (1.0 + 2.0 * cost, self.get_shard_size(shard));
+        let size_weight = size.disk_bytes as f64 / self.config.get_large_database_bytes() as f64;
+        let projected_bytes = size.projected_bytes as f64;
+        NodeLoad {
+            replica_weight: leader_weight + size_weight,
+            leader_weight,
+            projected_bytes,
+            expected_bytes: projected_bytes,
+            departing_bytes: 0.0,
         }
     }
 
-    fn get_transfer_retention_ms(&self) -> u64 {
-        TRANSFER_RETENTION_INTERVAL_COUNT * u64::from(self.config.interval_ms)
+    /// Adds the weights of `shard`, times `sign`, to the loads of its members.
+    fn add_load(&mut self, shard: &ShardRecord, sign: i32) {
+        let (mut weights, factor) = (self.get_weights(shard.id), f64::from(sign));
+        if (&shard.purpose, shard.survive) == (&ShardPurpose::Shared, Survive::Zone) {
+            weights.expected_bytes = weights.expected_bytes.max(self.mean_shard_bytes);
+        }
+        for (index, &member) in shard.members.iter().enumerate() {
+            let load = self.loads.entry(member).or_default();
+            load.replica_weight += factor * weights.replica_weight;
+            load.projected_bytes += factor * weights.projected_bytes;
+            load.expected_bytes += factor * weights.expected_bytes;
+            if index == 0 {
+                load.leader_weight += factor * weights.leader_weight;
+            } else if member.get_region() == self.region {
+                for pair in [(shard.members[0], member), (member, shard.members[0])] {
+                    *self.pair_counts.entry(pair).or_default() += sign;
+                }
+            }
+        }
+        for &node in &shard.departing_nodes {
+            self.loads.entry(node).or_default().departing_bytes += factor * weights.projected_bytes;
+        }
+    }
+
+    /// Returns the time after which the reports of all live nodes reflect a change.
+    fn get_report_delay_ms(&self) -> u32 {
+        REPORT_DELAY_INTERVAL_COUNT.saturating_mul(self.config.interval_ms)
+    }
+
+    fn iter_shards(&self) -> impl Iterator<Item = &'a ShardRecord> + use<'a> {
+        self.topology.iter_region_shards(self.region).filter(|shard| !shard.is_discarded())
+    }
+
+    fn iter_available_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let nodes = self.topology.iter_region_nodes(self.region).map(|node| node.spec.id);
+        nodes.filter(|&node| self.is_available(node))
+    }
+
+    /// Iterates over the members of `shard` that are available nodes of the region.
+    fn iter_local_members(&self, shard: &ShardRecord) -> impl Iterator<Item = NodeId> {
+        shard
+            .members
+            .iter()
+            .copied()
+            .filter(|&node| node.get_region() == self.region && self.is_available(node))
+    }
+
+    /// Returns whether this round has changed the record of `shard`.
+    fn is_written(&self, shard: ShardId) -> bool {
+        self.plan.records.iter().any(|record| matches!(record, Record::Shard(written) if written.id == shard))
     }
 
     fn get_core_count(&self, node: NodeId) -> usize {
@@ -326,9 +448,9 @@ impl<'a> Planner<'a> {
 
     fn write_shard(&mut self, shard: ShardRecord) {
         if let Some(previous) = self.topology.shards.get(&shard.id) {
-            self.add_load(previous, -1.0);
+            self.add_load(previous, -1);
         }
-        self.add_load(&shard, 1.0);
+        self.add_load(&shard, 1);
         self.changeable_shards.remove(&shard.id);
         self.plan.records.push(Record::Shard(Box::new(shard)));
     }
@@ -369,7 +491,7 @@ impl<'a> Planner<'a> {
         let statuses =
             self.observation.statuses.iter().filter(|(id, status)| is_adopted(id.get_region(), status));
         let shards = statuses.map(|(id, _)| &self.topology.shards[id]);
-        shards.filter(|shard| shard.state != ShardState::Abandoned).collect()
+        shards.filter(|shard| !shard.is_discarded()).collect()
     }
 
     /// Returns whether both the reports and the shard's leader consider `node` lost.
@@ -443,6 +565,9 @@ impl<'a> Planner<'a> {
         let awaited_nodes: Vec<_> = shard.members.iter().copied().filter(is_awaited).collect();
         let has_departing_node =
             status.voters.iter().chain(&status.learners).any(|node| !shard.members.contains(node));
+        if self.readmit_returned_node(shard, status, &awaited_nodes) {
+            return;
+        }
         if !awaited_nodes.is_empty() {
             self.transfers.extend(awaited_nodes.into_iter().map(|receiver| Transfer {
                 shard: shard.id,
@@ -470,7 +595,7 @@ impl<'a> Planner<'a> {
         if shard.state != ShardState::Founding || shard.id == get_control_shard(self.region) {
             return;
         }
-        let mut timeout_ms = self.config.repair_delay_ms.max(MIN_FOUNDING_TIMEOUT_MS);
+        let mut timeout_ms = self.config.get_founding_timeout_ms();
         if shard
             .founders
             .iter()

@@ -1,11 +1,13 @@
 //! The founders of new shards.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use kuroshio_catalog::{REPLICA_COUNT, ShardPurpose, ShardRecord, Survive, get_control_shard};
 use kuroshio_proto::{NodeId, ShardId};
 
 use super::replicas::Candidates;
+use super::space::FILL_TOLERANCE;
 use super::{
     Planner, has_avoidable_deficit, has_region_shard_shortage, iter_shared_shards, lacks_region_shard,
 };
@@ -14,7 +16,7 @@ use crate::hysteresis::Condition;
 /// What the first database of a new shard needs from its nodes.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Demand {
-    pub stored_bytes: u64,
+    pub disk_bytes: u64,
     /// The database's current shard, if the database is hot and so needs the most cores.
     pub hot_source: Option<ShardId>,
 }
@@ -23,8 +25,7 @@ impl Planner<'_> {
     /// Creates shards until the region has `shards_per_node` for each available node, and enough that
     /// survive the region.
     pub(super) fn create_missing_shards(&mut self, shards_per_node: usize) {
-        let nodes = self.topology.iter_region_nodes(self.region);
-        let node_count = nodes.filter(|node| self.is_available(node.spec.id)).count();
+        let node_count = self.iter_available_nodes().count();
         let shards = iter_shared_shards(self.topology, self.region, Survive::Zone);
         for _ in shards.count()..node_count * shards_per_node {
             self.create_shard(Survive::Zone, ShardPurpose::Shared, Demand::default());
@@ -39,11 +40,26 @@ impl Planner<'_> {
         }
     }
 
-    pub(super) fn create_shard(&mut self, survive: Survive, purpose: ShardPurpose, demand: Demand) {
-        if let Some(shard) = self.plan_shard(survive, purpose, demand) {
-            self.last_shard_index = shard.id.get_index();
-            self.write_shard(shard);
+    pub(super) fn create_shard(
+        &mut self,
+        survive: Survive,
+        purpose: ShardPurpose,
+        demand: Demand,
+    ) -> Option<ShardRecord> {
+        let shard = self.plan_shard(survive, purpose, demand)?;
+        self.last_shard_index = shard.id.get_index();
+        self.write_shard(shard.clone());
+        Some(shard)
+    }
+
+    /// Returns the space that the emptiest node of the region's fullest zone lacks for `demand`.
+    pub(super) fn compute_founding_shortfall(&self, demand: Demand) -> u64 {
+        let mut capacities_bytes = BTreeMap::new();
+        for node in self.iter_available_nodes() {
+            let capacity_bytes = capacities_bytes.entry(self.zones[&node]).or_default();
+            *capacity_bytes = self.compute_move_capacity_bytes(&[node]).max(*capacity_bytes);
         }
+        demand.disk_bytes.saturating_sub(capacities_bytes.into_values().min().unwrap_or(0))
     }
 
     /// Returns a new shard whose founders are bound to the disks that they reported, if there are enough nodes.
@@ -61,13 +77,16 @@ impl Planner<'_> {
             && let Some(Candidates { mut nodes, cost }) = self.find_candidates(&shard, &shard.members)
             && (survive == Survive::Zone || cost.get_shared_domain_counts().0 == 0)
         {
-            nodes.retain(|&node| self.compute_move_capacity_bytes(&[node]) >= demand.stored_bytes);
+            nodes.retain(|&node| self.compute_move_capacity_bytes(&[node]) >= demand.disk_bytes);
             if nodes.is_empty() {
                 return None;
             }
             if shard.members.is_empty() {
                 let get_load = |node| self.divide_by_cores(node, self.loads[&node].leader_weight + 1.0);
-                nodes.sort_by(|&a, &b| get_load(a).total_cmp(&get_load(b)));
+                let get_fill = |node| self.compute_expected_fill(node, 0.0);
+                let max_fill = get_fill(nodes[0]) + FILL_TOLERANCE;
+                let emptiest_count = nodes.iter().take_while(|&&node| get_fill(node) <= max_fill).count();
+                nodes[..emptiest_count].sort_by(|&a, &b| get_load(a).total_cmp(&get_load(b)));
             }
             nodes.sort_by_cached_key(|&node| {
                 let core_count = demand.hot_source.map(|source| self.count_unshared_cores(node, source));

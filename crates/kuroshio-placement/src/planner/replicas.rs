@@ -1,23 +1,17 @@
 //! The choice of nodes for replicas: for repair, for draining, for new shards and for a better spread.
 //!
-//! The failure domain always decides first, and the load only among nodes of an equally good domain.
+//! The failure domain decides first, then the disk space, and the load only among nodes that are about equally full.
 
-use std::collections::BTreeSet;
-
-use kuroshio_catalog::{
-    REPLICA_COUNT, ShardRecord, ShardState, Survive, count_control_replicas, get_control_shard,
-};
+use kuroshio_catalog::{ShardRecord, ShardState};
 use kuroshio_proto::{NodeId, ShardId, ShardStatus};
 
 use super::Planner;
+use super::space::FILL_TOLERANCE;
 use crate::hysteresis::{Attempt, Condition};
 
-/// The transfers for repairs and drains that a node leads, and that it receives, at the same time. More would share the same
-/// rate, and only delay the first to end.
-pub(super) const MAX_REPAIR_TRANSFER_COUNT: usize = 3;
-
-/// A node's disk reserve grows with its data, by up to about this much.
-const MAX_RESERVE_GROWTH_BYTES: u64 = 4 << 30;
+/// The shards that a leader and another node should have in common. Their messages share packets, but each further one is a
+/// source less for the repair of either node.
+const PREFERRED_PAIR_COUNT: i32 = 2;
 /// The space for the log of a replica that moves only to be nearer.
 const LOG_MARGIN_BYTES: u64 = 256 << 20;
 /// The first backoff of the transfers to a node that could not hold a replica, in balance delays.
@@ -39,7 +33,7 @@ impl DomainCost {
     }
 }
 
-/// The nodes in the best available failure domain for a replica, least loaded first.
+/// The nodes in the best available failure domain for a replica, the best first.
 pub(super) struct Candidates {
     pub cost: DomainCost,
     pub nodes: Vec<NodeId>,
@@ -53,33 +47,8 @@ pub(super) struct Transfer {
 }
 
 impl Planner<'_> {
-    fn iter_incoming_shards(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
+    pub(super) fn iter_incoming_shards(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
         self.transfers.iter().filter(move |transfer| transfer.receiver == node).map(|transfer| transfer.shard)
-    }
-
-    pub(super) fn record_shard_sizes(&mut self) {
-        let sizes_bytes = &mut self.hysteresis.shard_sizes_bytes;
-        sizes_bytes.retain(|shard, _| self.topology.shards.contains_key(shard));
-        for &shard in self.observation.statuses.keys() {
-            sizes_bytes
-                .extend(self.observation.get_shard_report(shard).map(|report| (shard, report.size_bytes)));
-        }
-    }
-
-    /// Returns whether a transfer of `shard` must wait for the report of its size. The wait is bounded, so that a leader
-    /// that cannot report prevents no repair.
-    fn awaits_size_report(&mut self, shard: ShardId) -> bool {
-        let delay_ms = u32::try_from(self.get_transfer_retention_ms()).unwrap_or(u32::MAX);
-        !self.hysteresis.shard_sizes_bytes.contains_key(&shard)
-            && !self.hysteresis.confirm_condition(Condition::UnreportedShard(shard), delay_ms)
-    }
-
-    /// Returns the size of `shard`, and of the other replicas and the databases whose space the report of `node` may omit.
-    pub(super) fn sum_incoming_bytes(&self, node: NodeId, shard: Option<ShardId>) -> u64 {
-        let shards = self.iter_incoming_shards(node).chain(self.hysteresis.iter_recent_transfers(node));
-        let shards = BTreeSet::from_iter(shards.chain(shard)).into_iter();
-        let sizes_bytes = shards.filter_map(|shard| self.hysteresis.shard_sizes_bytes.get(&shard));
-        sizes_bytes.chain(self.move_bytes.get(&node)).sum()
     }
 
     /// Makes `node` the last choice for replicas, and no choice for balance, during a backoff.
@@ -94,7 +63,7 @@ impl Planner<'_> {
         !self.hysteresis.permits_move(Attempt::ReplicaTransfer(node))
     }
 
-    fn count_led_transfers(&self, leader: NodeId) -> usize {
+    pub(super) fn count_led_transfers(&self, leader: NodeId) -> usize {
         self.transfers.iter().filter(|transfer| transfer.leader == leader).count()
     }
 
@@ -105,49 +74,70 @@ impl Planner<'_> {
         other_members: &[NodeId],
     ) -> DomainCost {
         let home = shard.id.get_region();
-        let get_spec = |node: NodeId| &self.topology.nodes[&node].spec;
         let same_region = || other_members.iter().filter(|other| other.get_region() == node.get_region());
         DomainCost {
             same_region_count: same_region().count(),
-            same_zone_count: same_region()
-                .filter(|&&other| get_spec(other).shares_domain(get_spec(node), Survive::Zone))
-                .count(),
+            same_zone_count: same_region().filter(|other| self.zones[other] == self.zones[&node]).count(),
             is_remote: node.get_region() != home,
             home_rtt_us: (self.topology.get_rtt_ms(home, node.get_region()) * 1000.0) as u64,
         }
     }
 
-    /// Returns the nodes that could join `other_members` in `shard`. One member is in the home region, unless
-    /// the shard is adopted.
+    /// Iterates over the nodes that could join `other_members` in `shard` if they had the space. One member is in the home
+    /// region, unless the shard is adopted.
+    pub(super) fn iter_eligible_nodes(
+        &self,
+        shard: &ShardRecord,
+        other_members: &[NodeId],
+    ) -> impl Iterator<Item = NodeId> {
+        let home = shard.id.get_region();
+        let allows_other_region = shard.spans_regions()
+            && (home != self.region || other_members.iter().any(|node| node.get_region() == home));
+        self.observation.reports.keys().copied().filter(move |&node| {
+            (allows_other_region || node.get_region() == home)
+                && !shard.members.contains(&node)
+                && !other_members.contains(&node)
+                && self.is_available(node)
+        })
+    }
+
+    /// Returns the eligible nodes that have space for a replica of `shard`.
     pub(super) fn find_candidates(
         &self,
         shard: &ShardRecord,
         other_members: &[NodeId],
     ) -> Option<Candidates> {
-        let home = shard.id.get_region();
-        let allows_other_region = shard.spans_regions()
-            && (home != self.region || other_members.iter().any(|node| node.get_region() == home));
-        let eligible_nodes = self.observation.reports.iter().filter(|&(&node, report)| {
-            let incoming_bytes = self.sum_incoming_bytes(node, Some(shard.id));
-            (allows_other_region || node.get_region() == home)
-                && report.spare_bytes > incoming_bytes + incoming_bytes.min(MAX_RESERVE_GROWTH_BYTES)
-                && !shard.members.contains(&node)
-                && !other_members.contains(&node)
-                && self.is_available(node)
-        });
-        let costs: Vec<_> = eligible_nodes
-            .map(|(&node, _)| (self.compute_domain_cost(shard, node, other_members), node))
+        let costs: Vec<_> = (self.iter_eligible_nodes(shard, other_members))
+            .filter(|&node| self.compute_replica_shortfall(node, shard.id) == 0)
+            .map(|node| (self.compute_domain_cost(shard, node, other_members), node))
             .collect();
         let (cost, _) = *costs.iter().min()?;
-        let weight = self.get_weights(shard.id).replica_weight;
-        let get_load = |node| self.divide_by_cores(node, self.loads[&node].replica_weight + weight);
         let mut nodes: Vec<_> =
             costs.iter().filter(|(other, _)| *other == cost).map(|&(_, node)| node).collect();
         if !nodes.iter().all(|&node| self.is_receiver_in_backoff(node)) {
             nodes.retain(|&node| !self.is_receiver_in_backoff(node));
         }
-        nodes.sort_by(|&a, &b| get_load(a).total_cmp(&get_load(b)));
-        nodes.sort_by_cached_key(|&node| self.topology.is_hot_leader(node));
+        let weights = self.get_weights(shard.id);
+        let get_load =
+            |node| self.divide_by_cores(node, self.loads[&node].replica_weight + weights.replica_weight);
+        let measure_node =
+            |node| (get_load(node), self.compute_expected_fill(node, weights.expected_bytes), node);
+        let mut measures = Vec::from_iter(nodes.into_iter().map(measure_node));
+        measures.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let (min_load, min_fill) =
+            (measures[0].0, measures.iter().map(|measure| measure.1).fold(f64::INFINITY, f64::min));
+        measures.sort_by_cached_key(|&(load, fill, node)| {
+            let pair_count = other_members.first().and_then(|&leader| self.pair_counts.get(&(leader, node)));
+            // Packets decide only among the nodes that are less than one replica apart.
+            let packet_rank = match pair_count.copied().unwrap_or(0) {
+                _ if load >= min_load + self.divide_by_cores(node, 1.0) => 3,
+                0 => 1,
+                pair_count if pair_count < PREFERRED_PAIR_COUNT => 0,
+                _ => 2,
+            };
+            (((fill - min_fill) / FILL_TOLERANCE) as u64, self.topology.is_hot_leader(node), packet_rank)
+        });
+        let nodes = measures.into_iter().map(|(.., node)| node).collect();
         Some(Candidates { cost, nodes })
     }
 
@@ -177,7 +167,7 @@ impl Planner<'_> {
         true
     }
 
-    fn replace_members(
+    pub(super) fn replace_members(
         &mut self,
         shard: &ShardRecord,
         status: &ShardStatus,
@@ -195,150 +185,6 @@ impl Planner<'_> {
         self.set_members(shard, members);
     }
 
-    /// Replaces failed, stalled and draining members, and adds missing ones. The control shard and the catalog go first,
-    /// because every other repair needs them, and then the shards with the fewest healthy replicas.
-    pub(super) fn repair_shards(&mut self) {
-        let mut shards = self.list_changeable_shards();
-        shards.retain(|(shard, _)| !shard.spans_regions() || self.observation.has_remote_reports);
-        shards.sort_by_key(|(shard, status)| {
-            (
-                shard.id != get_control_shard(self.region),
-                shard.id != ShardId::CATALOG,
-                status.healthy_nodes.len(),
-            )
-        });
-        let iter_nodes = || self.topology.iter_region_nodes(self.region).filter(|node| !node.is_draining);
-        let live_nodes = iter_nodes().filter(|node| !self.dead_nodes.contains(&node.spec.id));
-        let control_replica_count =
-            count_control_replicas(iter_nodes().count(), live_nodes.map(|node| &node.spec));
-        for (shard, status) in shards {
-            let is_stalled = |node: &NodeId| self.stalled_members.contains(&(shard.id, *node));
-            let stalled_members: Vec<_> = shard.members.iter().copied().filter(is_stalled).collect();
-            if self.cancel_optional_transfer(shard, status, &stalled_members) {
-                continue;
-            }
-            let failed_members = shard.members.iter().filter(|&&node| self.has_failed(status, node));
-            let draining_members = shard
-                .members
-                .iter()
-                .filter(|&node| self.topology.nodes[node].is_draining || self.is_partitioned(shard, *node));
-            let old_members: Vec<_> =
-                failed_members.chain(&stalled_members).chain(draining_members).copied().map(Some).collect();
-            let is_control_shard = shard.id == get_control_shard(self.region);
-            let replica_count = if is_control_shard { control_replica_count } else { REPLICA_COUNT };
-            if shard.members.len() > replica_count && self.shrink_shard(shard, status, replica_count) {
-                continue;
-            }
-            let addition = (shard.members.len() < REPLICA_COUNT).then_some(None);
-            // The replacement of a single member would leave the shard on one disk.
-            let old_members = old_members.into_iter().filter(|_| shard.members.len() > 1);
-            let replacement = old_members.chain(addition).find_map(|old_member| {
-                let mut members = list_other_members(shard, old_member);
-                let candidates = self.find_candidates(shard, &members)?;
-                members.push(candidates.nodes[0]);
-                // A draining member still votes, so it stays until a replacement preserves the failure domains.
-                let must_wait = old_member.is_some_and(|node| !self.has_failed(status, node))
-                    && self.adds_domain_deficit(shard, &members);
-                (!must_wait).then_some((old_member, candidates))
-            });
-            if let Some((old_member, candidates)) = replacement {
-                self.start_transfer(shard, status, old_member, &candidates.nodes, MAX_REPAIR_TRANSFER_COUNT);
-                if let Some(node) =
-                    old_member.filter(|&node| stalled_members.contains(&node) && self.is_available(node))
-                {
-                    self.begin_receiver_backoff(node);
-                }
-                self.changeable_shards.remove(&shard.id);
-            } else if !self.retain_departing_voter(shard, status)
-                && (REPLICA_COUNT..replica_count).contains(&shard.members.len())
-            {
-                self.grow_shard(shard, status, replica_count);
-            }
-        }
-    }
-
-    /// Makes a departing voter that need not leave a member again instead of a stalled one, and returns whether it did.
-    fn cancel_optional_transfer(
-        &mut self,
-        shard: &ShardRecord,
-        status: &ShardStatus,
-        stalled_members: &[NodeId],
-    ) -> bool {
-        let may_stay = |node: &NodeId| self.is_available(*node) && !self.observation.is_node_full(*node);
-        let voter = iter_departing_voters(shard, status).find(may_stay);
-        let Some((&stalled_member, voter)) = stalled_members.first().zip(voter) else { return false };
-        let members = [list_other_members(shard, Some(stalled_member)), vec![voter]].concat();
-        let is_safe = !self.adds_domain_deficit(shard, &members);
-        if is_safe {
-            self.replace_members(shard, status, members, Some(voter));
-            self.begin_receiver_backoff(stalled_member);
-        }
-        is_safe
-    }
-
-    /// Makes a departing voter a member again instead of a failed one, and returns whether it did. The leader would
-    /// otherwise defer the promotion of that voter's replacement until the failed member returns.
-    fn retain_departing_voter(&mut self, shard: &ShardRecord, status: &ShardStatus) -> bool {
-        let failed_member = shard.members.iter().copied().find(|&node| self.has_failed(status, node));
-        let mut members = list_other_members(shard, failed_member);
-        let departing_voter = iter_departing_voters(shard, status)
-            .min_by_key(|&node| self.compute_domain_cost(shard, node, &members));
-        let Some(voter) = failed_member.and(departing_voter) else { return false };
-        members.push(voter);
-        self.replace_members(shard, status, members, Some(voter));
-        true
-    }
-
-    fn adds_domain_deficit(&self, shard: &ShardRecord, members: &[NodeId]) -> bool {
-        self.topology.find_domain_deficit(shard, &shard.members).is_none()
-            && self.topology.find_domain_deficit(shard, members).is_some()
-    }
-
-    /// Adds all missing members in one change or none, because one of three zones would have half of four voters.
-    fn grow_shard(&mut self, shard: &ShardRecord, status: &ShardStatus, replica_count: usize) {
-        let mut members = shard.members.clone();
-        while members.len() < replica_count {
-            let candidates =
-                self.find_candidates(shard, &members).into_iter().flat_map(|candidates| candidates.nodes);
-            let Some(node) = candidates.min_by_key(|&node| self.iter_incoming_shards(node).count()) else {
-                return;
-            };
-            members.push(node);
-        }
-        let receivers = &members[shard.members.len()..];
-        let has_capacity = self.count_led_transfers(status.leader) + receivers.len()
-            <= MAX_REPAIR_TRANSFER_COUNT
-            && receivers
-                .iter()
-                .all(|&node| self.iter_incoming_shards(node).count() < MAX_REPAIR_TRANSFER_COUNT);
-        if has_capacity && !self.adds_domain_deficit(shard, &members) && !self.awaits_size_report(shard.id) {
-            let create_transfer = |&receiver| Transfer { shard: shard.id, leader: status.leader, receiver };
-            self.transfers.extend(receivers.iter().map(create_transfer));
-            self.set_members(shard, members);
-        }
-    }
-
-    /// Removes all surplus members in one change: failed ones, and then those of the zones that have the most. Returns
-    /// false, and removes none, if the others are not healthy or lack a failure domain.
-    fn shrink_shard(&mut self, shard: &ShardRecord, status: &ShardStatus, replica_count: usize) -> bool {
-        let mut members = shard.members.clone();
-        while members.len() > replica_count {
-            // Among equals this is the last member, so that the leader stays.
-            let surplus_member = members.iter().copied().max_by_key(|&node| {
-                let other_members: Vec<_> = members.iter().copied().filter(|&other| other != node).collect();
-                let cost = self.compute_domain_cost(shard, node, &other_members);
-                (self.has_failed(status, node), cost, self.topology.nodes[&node].is_draining)
-            });
-            members.retain(|&node| Some(node) != surplus_member);
-        }
-        let is_safe = members.iter().all(|node| status.healthy_nodes.contains(node))
-            && !self.adds_domain_deficit(shard, &members);
-        if is_safe {
-            self.replace_members(shard, status, members, None);
-        }
-        is_safe
-    }
-
     /// Returns whether the shard is at rest with all of its members, so that an optional change is harmless.
     pub(super) fn is_fully_healthy(shard: &ShardRecord, status: &ShardStatus) -> bool {
         shard.state == ShardState::Stable
@@ -350,14 +196,15 @@ impl Planner<'_> {
         for (shard, status) in self.list_changeable_shards() {
             let improvements = shard.members.iter().filter_map(|&member| {
                 let other_members = list_other_members(shard, Some(member));
+                let same_region_count = if shard.spans_regions() { 0 } else { other_members.len() };
                 let cost = Some(self.compute_domain_cost(shard, member, &other_members))
-                    .filter(|&cost| cost > DomainCost::default())?;
+                    .filter(|&cost| cost > DomainCost { same_region_count, ..DomainCost::default() })?;
                 let mut candidates = self.find_candidates(shard, &other_members)?;
                 // A node may have given up this replica for lack of space, which only its own controller knows.
                 if candidates.cost.get_shared_domain_counts() == cost.get_shared_domain_counts() {
                     candidates.nodes.retain(|&node| {
-                        self.observation.reports[&node].spare_bytes
-                            > 2 * self.sum_incoming_bytes(node, Some(shard.id)) + LOG_MARGIN_BYTES
+                        self.compute_unclaimed_bytes(node)
+                            > 2 * self.get_shard_size(shard.id).projected_bytes + LOG_MARGIN_BYTES
                     });
                 }
                 (candidates.cost < cost && !candidates.nodes.is_empty()).then_some((cost, member, candidates))
@@ -377,12 +224,6 @@ impl Planner<'_> {
             }
         }
     }
-}
-
-/// Iterates over the departing nodes that are still healthy voters.
-fn iter_departing_voters(shard: &ShardRecord, status: &ShardStatus) -> impl Iterator<Item = NodeId> {
-    let nodes = shard.departing_nodes.iter().copied();
-    nodes.filter(|node| status.voters.contains(node) && status.healthy_nodes.contains(node))
 }
 
 pub(super) fn list_other_members(shard: &ShardRecord, member: Option<NodeId>) -> Vec<NodeId> {

@@ -1,370 +1,31 @@
-//! Runs the planner against a model of a cluster, in which every operation takes one round.
+//! Runs the planner against a model of a cluster.
 
 mod disk_space;
 mod drains;
+mod growth;
 mod hot_shards;
+mod model;
+mod removal;
+mod repairs;
 mod unfinished_moves;
 
-use std::sync::Arc;
-use std::time::Duration;
-
-use kuroshio_catalog::fixtures::{build_record, build_topology};
-use kuroshio_catalog::{DatabaseRecord, DatabaseState, MembershipChange, MoveTarget, NodeDefinition};
-use kuroshio_proto::{DatabaseId, DiskId, Route};
+use kuroshio_catalog::MembershipChange;
+use kuroshio_catalog::fixtures::build_topology;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use self::model::{HOME, Model, ROUND_MS};
 use super::*;
-use crate::report::build_report;
-use crate::{DatabaseSample, NodeSample, ShardSample};
-
-const HOME: RegionId = RegionId(0);
-const ROUND_MS: u64 = 2_000;
-
-struct Model {
-    topology: Topology,
-    /// The region whose controller plans.
-    region: RegionId,
-    config: PlacementConfig,
-    hysteresis: Hysteresis,
-    now_ms: u64,
-    statuses: BTreeMap<ShardId, ShardStatus>,
-    stopped_nodes: BTreeSet<NodeId>,
-    /// Whether new shards elect no leader, as when a link between their founders is broken.
-    blocks_foundings: bool,
-    full_nodes: BTreeSet<NodeId>,
-    /// The spare bytes of small nodes without replicas. A replica takes twice its size.
-    capacities_bytes: BTreeMap<NodeId, u64>,
-    saturated_nodes: BTreeSet<NodeId>,
-    shard_reports: BTreeMap<ShardId, ShardReport>,
-    /// Whether the reports have no shards, as just after changes of their leaders.
-    omits_shard_reports: bool,
-    /// Each database with its request rate and its size.
-    databases: Vec<(DatabaseRecord, f64, u64)>,
-    /// The highest relative deviation of a sample from a database's request rate.
-    rate_noise: f64,
-    request_cpu_us: u64,
-    random: StdRng,
-    aborts_moves: bool,
-    /// Whether moves begin and never end.
-    stalls_moves: bool,
-    move_count: usize,
-    /// The number of replicas that have been copied.
-    transfer_count: usize,
-}
-
-impl Model {
-    fn new(node_counts: &[u16]) -> Self {
-        let mut model = Self {
-            topology: build_topology(node_counts),
-            region: HOME,
-            config: PlacementConfig::default(),
-            hysteresis: Hysteresis::default(),
-            now_ms: 0,
-            statuses: BTreeMap::new(),
-            stopped_nodes: BTreeSet::new(),
-            blocks_foundings: false,
-            full_nodes: BTreeSet::new(),
-            capacities_bytes: BTreeMap::new(),
-            saturated_nodes: BTreeSet::new(),
-            shard_reports: BTreeMap::new(),
-            omits_shard_reports: false,
-            databases: Vec::new(),
-            rate_noise: 0.0,
-            request_cpu_us: 0,
-            random: StdRng::seed_from_u64(0),
-            aborts_moves: false,
-            stalls_moves: false,
-            move_count: 0,
-            transfer_count: 0,
-        };
-        model.run_until_stable();
-        model.transfer_count = 0;
-        model
-    }
-
-    fn change_membership(&mut self, change: &MembershipChange) {
-        change
-            .plan_records(&self.topology)
-            .unwrap()
-            .iter()
-            .for_each(|record| self.topology.apply_record(record));
-    }
-
-    fn add_node(&mut self, zone: &str, core_count: usize) -> NodeId {
-        let name = format!("joined-{}", self.topology.nodes.len());
-        let (region, zone, disk) = ("region-0".into(), zone.into(), DiskId(0));
-        let (peer_address, client_url) = (name.clone(), name.clone());
-        let definition = NodeDefinition {
-            name: name.clone(),
-            region,
-            zone,
-            peer_address,
-            client_url,
-            disk,
-            core_count,
-            lost_node_ids: [].into(),
-        };
-        self.change_membership(&MembershipChange::AddNode(definition));
-        self.topology.find_node(&name).unwrap().spec.id
-    }
-
-    /// Adds a database to the shard with `shard_index`.
-    fn add_database(&mut self, shard_index: u16, requests_per_s: f64, size_bytes: u64) {
-        let (shard, index) = (ShardId::new(HOME, shard_index), self.databases.len() as u64);
-        let record = DatabaseRecord {
-            name: format!("database-{index}"),
-            route: Route { shard, database: DatabaseId(DatabaseId::FIRST_TENANT.0 + index) },
-            survive: self.topology.shards[&shard].survive,
-            ..build_record(1, DatabaseState::Active)
-        };
-        self.databases.push((record, requests_per_s, size_bytes));
-    }
-
-    fn get_shard(&self, database_index: usize) -> &ShardRecord {
-        &self.topology.shards[&self.databases[database_index].0.route.shard]
-    }
-
-    /// Reports through the production code, so rates are smoothed and only some databases are named.
-    fn observe_databases(&mut self, inventory: &mut Inventory) {
-        if self.databases.is_empty() {
-            return;
-        }
-        let mut samples: BTreeMap<_, _> = self.topology.shards.keys().map(|&id| (id, Vec::new())).collect();
-        for &(ref record, requests_per_s, size_bytes) in &self.databases {
-            let Route { shard, database } = record.route;
-            let noise = 1.0 + self.rate_noise * self.random.random_range(-1.0..=1.0);
-            let request_count = (noise * requests_per_s * ROUND_MS as f64 / 1000.0) as u64;
-            let cpu_us = request_count * self.request_cpu_us;
-            let sample = DatabaseSample { database, request_count, cpu_us, size_bytes, feed_bytes: 0 };
-            samples.get_mut(&shard).unwrap().push(sample);
-            *inventory.counts.entry(shard).or_default() += 1;
-            inventory.records.insert(database, Arc::new(record.clone()));
-            inventory
-                .moving_shards
-                .extend(record.move_target.iter().flat_map(|target| [shard, target.shard]));
-        }
-        for (shard, databases) in samples {
-            let size_bytes = databases.iter().map(|sample| sample.size_bytes).sum();
-            let shards = vec![ShardSample { shard, size_bytes, databases }];
-            let sample =
-                NodeSample { disk: DiskId(0), spare_bytes: 0, used_cores: 0.0, log_stall_us: 0, shards };
-            let shards = self.shard_reports.remove_entry(&shard).into_iter().collect();
-            let previous = NodeReport { disk: DiskId(0), spare_bytes: 0, used_cores: 0.0, shards };
-            let report = build_report(&self.config, sample, Duration::from_millis(ROUND_MS), Some(&previous));
-            self.shard_reports.extend(report.shards);
-        }
-    }
-
-    /// Returns the lowest and the highest ratio of a shared shard's sum of `select` to the mean.
-    fn measure_spread(&self, survive: Survive, select: fn(&(DatabaseRecord, f64, u64)) -> f64) -> (f64, f64) {
-        let sum_shard = |shard: &ShardRecord| -> f64 {
-            self.databases.iter().filter(|(record, ..)| record.route.shard == shard.id).map(select).sum()
-        };
-        let sums: Vec<_> = iter_shared_shards(&self.topology, HOME, survive).map(sum_shard).collect();
-        let mean = sums.iter().sum::<f64>() / sums.len() as f64;
-        sums.iter().fold((f64::INFINITY, 0.0), |(min, max), sum| (min.min(sum / mean), max.max(sum / mean)))
-    }
-
-    fn observe_cluster(&mut self) -> Observation {
-        let mut observation = Observation::default();
-        for shard in self.topology.shards.values().filter(|shard| !shard.members.is_empty()) {
-            if self.blocks_foundings && shard.state == ShardState::Founding {
-                continue;
-            }
-            let voters = shard.members.clone();
-            let initial = ShardStatus {
-                slow_nodes: Vec::new(),
-                leader: voters[0],
-                term: 1,
-                revision: 0,
-                voters,
-                learners: vec![],
-                healthy_nodes: vec![],
-            };
-            let status = self.statuses.entry(shard.id).or_insert(initial);
-            status.healthy_nodes =
-                status.voters.iter().copied().filter(|node| !self.stopped_nodes.contains(node)).collect();
-            if 2 * status.healthy_nodes.len() > status.voters.len() {
-                if !status.healthy_nodes.contains(&status.leader) {
-                    status.leader = *status.healthy_nodes.last().unwrap();
-                }
-                let is_full =
-                    |node: &NodeId| node.get_region() == self.region && self.full_nodes.contains(node);
-                if [shard.id.get_region(), status.leader.get_region()].contains(&self.region)
-                    || shard.members.iter().any(is_full)
-                {
-                    observation.statuses.insert(shard.id, status.clone());
-                }
-            }
-        }
-        self.observe_databases(&mut observation.databases);
-        self.add_reports(&mut observation, |node| node.get_region() == self.region);
-        observation.has_remote_reports = requires_remote_reports(
-            &self.topology,
-            self.region,
-            &self.config,
-            &observation,
-            &self.hysteresis,
-        );
-        if observation.has_remote_reports {
-            self.add_reports(&mut observation, |node| node.get_region() != self.region);
-        }
-        observation
-    }
-
-    fn add_reports(&self, observation: &mut Observation, is_visible: impl Fn(NodeId) -> bool) {
-        for &node in self
-            .topology
-            .nodes
-            .keys()
-            .filter(|&&node| is_visible(node) && !self.stopped_nodes.contains(&node))
-        {
-            let led_shards = observation
-                .statuses
-                .iter()
-                .filter(|(_, status)| status.leader == node && !self.omits_shard_reports);
-            let shards = led_shards
-                .map(|(id, _)| (*id, self.shard_reports.get(id).cloned().unwrap_or_default()))
-                .collect();
-            let used_cores = if self.saturated_nodes.contains(&node) { 0.9 } else { 0.3 };
-            let spare_bytes = match self.capacities_bytes.get(&node) {
-                _ if self.full_nodes.contains(&node) => 0,
-                Some(capacity_bytes) => {
-                    let reports =
-                        self.shard_reports.iter().filter(|(id, _)| self.statuses[id].voters.contains(&node));
-                    capacity_bytes.saturating_sub(reports.map(|(_, report)| 2 * report.size_bytes).sum())
-                }
-                None => 1 << 40,
-            };
-            observation.reports.insert(
-                node,
-                NodeReport { disk: DiskId(u64::from(node.0) + 1000), spare_bytes, used_cores, shards },
-            );
-        }
-    }
-
-    /// Plans and performs one round, and returns whether it did anything.
-    fn run_round(&mut self) -> bool {
-        let observation = self.observe_cluster();
-        self.now_ms += ROUND_MS;
-        self.hysteresis.begin_round(self.now_ms);
-        let plan =
-            plan_round(&self.topology, self.region, 1, &self.config, &observation, &mut self.hysteresis);
-        let (mut senders, mut receivers) = (Vec::new(), Vec::new());
-        for (shard, operation) in &plan.operations {
-            let status = self.statuses.get_mut(shard).unwrap();
-            match operation {
-                ShardOperation::SetMembers { revision, nodes } => {
-                    let added_nodes: Vec<_> =
-                        nodes.iter().filter(|node| !status.voters.contains(node)).collect();
-                    assert_ne!(nodes.len(), 4, "one of three zones would have half of the voters");
-                    let max_added_count = if (status.voters.len(), nodes.len()) == (3, 5) { 2 } else { 1 };
-                    assert!(
-                        added_nodes.len() <= max_added_count
-                            && nodes.len() >= status.voters.len().min(REPLICA_COUNT),
-                        "{nodes:?} follows {status:?}"
-                    );
-                    for node in added_nodes {
-                        let is_repair = status.voters.len() < nodes.len()
-                            || status.voters.iter().any(|voter| {
-                                !observation.reports.contains_key(voter)
-                                    || self.topology.nodes[voter].is_draining
-                            });
-                        let max_count = if is_repair { replicas::MAX_REPAIR_TRANSFER_COUNT } else { 1 };
-                        for (busy_nodes, node) in [(&mut senders, status.leader), (&mut receivers, *node)] {
-                            busy_nodes.push(node);
-                            let count = busy_nodes.iter().filter(|&&other| other == node).count();
-                            assert!(
-                                count <= max_count,
-                                "{count} transfers share {node}, expected at most {max_count}"
-                            );
-                        }
-                        self.transfer_count += 1;
-                    }
-                    (status.revision, status.voters) = (*revision, nodes.clone());
-                }
-                ShardOperation::TransferLeadership(node) => status.leader = *node,
-                ShardOperation::Describe | ShardOperation::ListReadReplicas => {
-                    panic!("a plan needs no description")
-                }
-            }
-        }
-        for (name, source, target) in &plan.moves {
-            let (record, ..) = self.databases.iter_mut().find(|(record, ..)| record.name == *name).unwrap();
-            assert!(record.route.shard == *source && self.topology.shards[target].is_founded());
-            if self.stalls_moves {
-                record.move_target = Some(MoveTarget { shard: *target, survive: record.survive });
-            } else if !self.aborts_moves {
-                record.route.shard = *target;
-            }
-            self.move_count += 1;
-        }
-        let keys: BTreeSet<_> = plan.records.iter().map(Record::build_key).collect();
-        assert_eq!(keys.len(), plan.records.len(), "a round writes a record twice");
-        plan.records.iter().for_each(|record| self.topology.apply_record(record));
-        plan != Plan::default()
-    }
-
-    /// Runs for `duration_ms`, and returns whether anything was done.
-    fn run_for(&mut self, duration_ms: u64) -> bool {
-        (0..duration_ms / ROUND_MS).filter(|_| self.run_round()).count() > 0
-    }
-
-    fn run_until_stable(&mut self) {
-        assert!((0..20).any(|_| !self.run_for(150_000)), "the planner does not reach a fixed point");
-    }
-
-    /// Runs the controller of each of `regions` in turn.
-    fn run_controllers(&mut self, regions: &[u16]) {
-        for &region in regions {
-            (self.region, self.hysteresis) = (RegionId(region), Hysteresis::default());
-            self.run_until_stable();
-        }
-    }
-
-    /// Returns the regions of a shard's members, with that of the preferred leader first.
-    fn list_member_regions(&self, shard: ShardId) -> Vec<u16> {
-        let members = self.topology.shards[&shard].members.iter();
-        let mut regions: Vec<_> = members.map(|node| node.get_region().0).collect();
-        regions[1..].sort_unstable();
-        regions
-    }
-
-    fn count_replicas(&self, node: NodeId) -> usize {
-        self.topology.iter_node_shards(node).count()
-    }
-
-    fn count_leaders(&self, node: NodeId) -> usize {
-        self.statuses.values().filter(|status| status.leader == node).count()
-    }
-
-    /// Returns the shards whose members have a domain deficit.
-    fn list_deficient_shards(&self) -> Vec<&ShardRecord> {
-        let shards = self.topology.shards.values();
-        shards.filter(|shard| self.topology.find_domain_deficit(shard, &shard.members).is_some()).collect()
-    }
-
-    #[track_caller]
-    fn assert_no_deficit(&self) {
-        assert_eq!(self.list_deficient_shards(), Vec::<&ShardRecord>::new());
-    }
-
-    fn count_min_zones(&self) -> usize {
-        let get_zone = |node| &self.topology.nodes[node].spec.zone;
-        let zone_counts = self
-            .topology
-            .shards
-            .values()
-            .map(|shard| shard.members.iter().map(get_zone).collect::<BTreeSet<_>>().len());
-        zone_counts.min().unwrap()
-    }
-}
+use crate::{Obstacle, Subject, Task};
 
 #[test]
 fn founding_placement_is_a_fixed_point() {
     for node_counts in [&[1][..], &[2], &[3], &[9], &[3, 3], &[3, 3, 3], &[30, 30, 30, 30]] {
-        assert_eq!(Model::new(node_counts).topology, build_topology(node_counts), "{node_counts:?}");
+        assert_eq!(
+            Model::new(node_counts).topology.shards,
+            build_topology(node_counts).shards,
+            "{node_counts:?}"
+        );
     }
 }
 
@@ -406,13 +67,14 @@ fn member_that_its_leader_hears_is_kept_without_reports() {
     let mut observation = model.observe_cluster();
     observation.reports.remove(&NodeId(1));
     model.topology.nodes.get_mut(&NodeId(1)).unwrap().is_dead = true;
-    let plan = plan_round(&model.topology, HOME, 1, &model.config, &observation, &mut model.hysteresis);
+    let (plan, _) = plan_round(&model.topology, HOME, 1, &model.config, &observation, &mut model.hysteresis);
     assert_eq!(plan, Plan::default());
 }
 
 #[test]
 fn lost_zone_is_replaced_and_used_again_when_it_returns() {
     let mut model = Model::new(&[111]);
+    model.config.zone_repair_delay_ms = 0;
     model.stopped_nodes.extend((0..111).step_by(3).map(NodeId));
     model.run_for(50_000);
     assert!(model.stopped_nodes.iter().all(|&node| model.count_replicas(node) == 0));
@@ -521,7 +183,7 @@ fn full_node_keeps_its_other_replicas_if_one_frees_enough_space() {
 #[test]
 fn two_hot_or_large_shards_end_on_different_nodes() {
     let hot = ShardReport { cost: 5.0, ..Default::default() };
-    for report in [hot, ShardReport { size_bytes: 50 << 30, ..Default::default() }] {
+    for report in [hot, ShardReport { disk_bytes: 50 << 30, ..Default::default() }] {
         let mut model = Model::new(&[9]);
         let shards: Vec<_> =
             model.topology.iter_node_shards(NodeId(1)).map(|shard| shard.id).take(2).collect();

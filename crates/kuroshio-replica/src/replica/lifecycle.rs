@@ -126,19 +126,43 @@ impl Replica {
         self.process_raft_changes();
     }
 
+    /// Leaves the shard and deletes its data. The host calls it once the catalog has recorded the end of the whole shard.
+    pub fn discard_shard(&mut self) {
+        if self.role.is_removing() {
+            return;
+        }
+        tracing::info!(shard = %self.context.config.shard, "leaving the shard");
+        if self.context.raft.state != raft::StateRole::Follower {
+            self.become_follower(self.context.raft.term);
+        }
+        if self.role.is_recovering() {
+            self.recovery = Default::default();
+            self.role.enter_role(RoleState::new_follower());
+        }
+        let has_stored_data = self.lifecycle.has_stored_data;
+        self.release_held_messages();
+        let removal = if has_stored_data { Removal::AwaitingStore } else { Removal::DeletingLog };
+        self.role.enter_role(RoleState::Removing(removal));
+    }
+
+    /// Returns whether the shard still lacks the voter that replaces this complete copy. The controller may then prefer it.
+    pub(super) fn awaits_readmission(&self) -> bool {
+        let committed = &self.context.history.committed;
+        committed.voters.len() < committed.target.len()
+            && self.rollback_guard.placement.nodes.contains(&self.context.config.node)
+            && self.context.get_last_position().index > 0
+            && !self.context.store.is_installing
+            && !self.context.config.disk_budget.is_full()
+    }
+
     pub(super) fn advance_lifecycle(&mut self) {
         if !self.role.is_removing() {
             self.drop_retired_identity();
-            if self.is_removed_from_shard() && !self.awaits_history_confirmation() {
-                tracing::info!(shard = %self.context.config.shard, "leaving the shard");
-                // Only an invalid membership entry from a peer can have made this id a voter.
-                if self.context.raft.state != raft::StateRole::Follower {
-                    self.become_follower(self.context.raft.term);
-                }
-                let has_stored_data = self.lifecycle.has_stored_data;
-                self.release_held_messages();
-                let removal = if has_stored_data { Removal::AwaitingStore } else { Removal::DeletingLog };
-                self.role.enter_role(RoleState::Removing(removal));
+            if self.is_removed_from_shard()
+                && !self.awaits_history_confirmation()
+                && !self.awaits_readmission()
+            {
+                self.discard_shard();
             } else {
                 self.query_membership();
             }

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use kuroshio_admission::{DequeueDecision, FairQueue, ItemLimits, TARGET_DELAY_US, TurnBudget};
 use kuroshio_proto::{
     Flow, IncomingRequest, MoveStep, NodeId, Now, Operation, ReplyAddress, RequestClass, ShardReply,
-    ShardRequest, Shortage, Unknown, UnknownReason,
+    ShardRequest, Shortage, Unknown, UnknownReason, is_revision_sealed,
 };
 
 use crate::Replica;
@@ -122,6 +122,13 @@ impl Replica {
             }
             Ok(Operation::Shard(operation)) => {
                 leader.handle_shard_operation(&mut self.context, address, operation)
+            }
+            Ok(_) if is_revision_sealed(self.context.membership.revision) => {
+                let message = format!("shard {} is empty, and is being removed", route.shard);
+                self.context
+                    .outbox
+                    .replies
+                    .push((address, build_unknown_reply(UnknownReason::Unavailable, message)));
             }
             Ok(_) if self.context.has_conflicting_history() && !route.database.is_system() => {
                 let message =

@@ -7,6 +7,7 @@ use raft::StateRole;
 
 use crate::leader::Leader;
 use crate::membership::{Address, list_nodes};
+use crate::message::InstallState;
 use crate::role::RoleState;
 use crate::{MissingEvidence, Replica};
 
@@ -51,6 +52,8 @@ pub struct ReplicaStatus {
     pub is_ready: bool,
     /// Whether the store holds an incomplete snapshot.
     pub is_installing_snapshot: bool,
+    /// The uncompressed size of that snapshot so far.
+    pub snapshot_bytes: u64,
     /// Whether it waits for the disk space for a snapshot. The disk is above its reserve once it has deleted a partial copy.
     pub lacks_snapshot_space: bool,
     /// The nodes whose answer the recovery needs.
@@ -228,6 +231,10 @@ impl Replica {
             is_ready: self.context.is_caught_up() && is_admitted && has_recent_leader && !is_removal_imminent,
             lacks_snapshot_space: self.lacks_snapshot_space(),
             is_installing_snapshot: self.context.store.is_installing,
+            snapshot_bytes: match self.get_install_state() {
+                InstallState::Receiving { received_bytes, .. } => received_bytes,
+                _ => 0,
+            },
             waiting_for: self.list_awaited_nodes().into_iter().chain(catalog_nodes).collect(),
             lacks_commits: self.is_log_outdated() || self.has_lost_commits(),
             missing_evidence: self.find_missing_evidence(),

@@ -35,7 +35,12 @@ impl Replica {
 
     pub(super) fn advance_truncation(&mut self) {
         let index = self.context.store.replicated_index;
-        if index != self.truncation.observed_replicated_index || index >= self.context.store.applied.index {
+        // A member that returns before its replacement has caught up needs only the log.
+        let is_replacing = !self.context.membership.learners.is_empty() && self.context.lacks_voter();
+        if index != self.truncation.observed_replicated_index
+            || index >= self.context.store.applied.index
+            || is_replacing
+        {
             self.truncation.observed_replicated_index = index;
             self.truncation.replication_progress_us = self.context.clock.age_us;
         }

@@ -107,7 +107,8 @@ fn print_topology(topology: &Topology) -> Result<()> {
         "\n{:<8} {:<8} {:<10} {:<20} MEMBERS (preferred leader first)",
         "SHARD", "SURVIVE", "STATE", "PURPOSE"
     )?;
-    for shard in topology.shards.values() {
+    for shard in topology.shards.values().filter(|shard| shard.state != kuroshio_catalog::ShardState::Removed)
+    {
         let purpose = match &shard.purpose {
             ShardPurpose::Catalog => "catalog".into(),
             ShardPurpose::Shared => "shared".into(),

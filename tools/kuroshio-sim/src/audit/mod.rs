@@ -12,6 +12,7 @@
 //! | exact base | When a buffer is dropped, the partitions equal the state at its freeze |
 //! | exact fetch | A fetch returns the base of its snapshot |
 //! | current read | No partition refuses a reader whose snapshot has the latest buffers and map |
+//! | empty removal | Every database with a commit has left a shard that is removed |
 
 mod log;
 mod moves;
@@ -76,8 +77,21 @@ impl Auditor {
         if is_new {
             self.new_founders.extend(shard.founders.iter().map(|&(node, disk)| (shard.id, node, disk)));
         }
-        if matches!(shard.state, ShardState::Abandoned | ShardState::Lost) {
-            self.abandoned_shards.insert(shard.id);
+        if shard.state == ShardState::Removed && !self.abandoned_shards.contains(&shard.id) {
+            let audit = &self.shards[&shard.id];
+            let database =
+                audit.iter_used_databases().find(|&database| !self.moves.has_left(database, shard.id));
+            assert!(
+                audit.is_ended || database.is_none(),
+                "empty removal: shard {} holds {database:?}",
+                shard.id
+            );
+        }
+        if (shard.is_discarded() || shard.state == ShardState::Lost)
+            && self.abandoned_shards.insert(shard.id)
+            && shard.state == ShardState::Removed
+        {
+            self.moves.record_lost_shard(shard.id);
         }
         is_new
     }

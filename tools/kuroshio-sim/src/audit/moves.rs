@@ -185,6 +185,20 @@ impl MoveAudit {
         }
     }
 
+    /// Returns whether `shard` has no copy of `database` that could serve.
+    pub fn has_left(&self, database: DatabaseId, shard: ShardId) -> bool {
+        self.residences.get(&(database, shard)).is_some_and(|(generation, residence)| match residence {
+            Residence::Resident | Residence::Exporting { .. } => false,
+            Residence::Sealed { .. } => self.phases[&(database, *generation)] == MovePhase::Activated,
+            Residence::Importing { .. } => self.phases[&(database, *generation)] == MovePhase::Aborted,
+            Residence::Departed { .. } => true,
+        })
+    }
+
+    pub fn get_activations(&self) -> &BTreeMap<DatabaseId, Vec<ShardId>> {
+        &self.activations
+    }
+
     pub fn list_activations(&self, database: DatabaseId) -> &[ShardId] {
         self.activations.get(&database).map_or(&[], Vec::as_slice)
     }

@@ -79,6 +79,14 @@ impl ShardAudit {
         self.known_sequences.keys().any(|database| !database.is_system())
     }
 
+    /// Iterates over the tenants' databases that have had a sequence number here.
+    pub fn iter_used_databases(&self) -> impl Iterator<Item = DatabaseId> {
+        let sequences = self.known_sequences.iter();
+        sequences
+            .filter(|&(database, &sequence)| !database.is_system() && sequence > 0)
+            .map(|(&database, _)| database)
+    }
+
     pub fn new(shard: ShardId, founders: Vec<NodeId>) -> Self {
         Self {
             shard,

@@ -1,17 +1,22 @@
 //! What the production controller sees of a simulated process.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
 
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, FutureExt, join_all};
-use kuroshio_core::ShardInput;
-use kuroshio_placement::{NodeSample, PlacementHost};
+use kuroshio_core::{Outputs, ShardInput};
+use kuroshio_placement::{
+    DiskCapacity, NodeSample, PlacementHost, PlacementStatus, ReplicaSample, ShardSample,
+};
 use kuroshio_proto::{DatabaseId, DiskId, EntryPosition, NodeId, RegionId, ShardId};
 use kuroshio_replica::Role;
+use kuroshio_storage::{Direction, ReadMode, StateStore, Table};
 use parking_lot::Mutex;
 
-use super::{ProcessId, ProcessInput};
-use crate::ClusterHandle;
+use super::{Process, ProcessId, ProcessInput};
+use crate::environment::Environment;
+use crate::{ClusterHandle, PlacementDisk};
 
 type ReplicaSummary = (Role, Option<EntryPosition>, bool, bool);
 
@@ -21,6 +26,74 @@ pub(crate) struct SimulatedPlacementHost {
     pub handle: ClusterHandle,
     /// The `role`, `led_position`, `needs_remote_watermark` and `has_unconfirmed_routes` of each replica after its last turn.
     pub replicas: Mutex<BTreeMap<ShardId, ReplicaSummary>>,
+    /// The result of the last round, while the process is its region's controller.
+    pub status: Mutex<Option<PlacementStatus>>,
+}
+
+/// Returns the size of the rows of `shard` in `store`.
+fn measure_row_bytes(store: &dyn StateStore, ShardId(shard): ShardId) -> u64 {
+    let (start, end, mut size_bytes) = (shard.to_be_bytes(), (shard + 1).to_be_bytes(), 0);
+    let mut add_row = |key: &[u8], value: &[u8]| {
+        size_bytes += (key.len() + value.len()) as u64;
+        ControlFlow::Continue(())
+    };
+    // An injected read error only makes one sample too small.
+    _ = store.take_snapshot().scan_range(
+        Table::Data,
+        &start,
+        &end,
+        Direction::Forward,
+        ReadMode::Blocking,
+        &mut add_row,
+    );
+    size_bytes
+}
+
+impl Process {
+    pub fn sample_replicas(&self, model: Option<PlacementDisk>) -> BTreeMap<ShardId, ReplicaSample> {
+        self.core.sample_replicas(|shard| {
+            model.map_or(0, |model| model.size_factor * measure_row_bytes(&*self.store, shard))
+        })
+    }
+
+    pub(super) fn sample_node(
+        &self,
+        sender: oneshot::Sender<NodeSample>,
+        outputs: &mut Outputs,
+        environment: &mut Environment,
+    ) {
+        let model = environment.config.placement_disk;
+        let size_factor = model.map_or(1, |model| model.size_factor);
+        let replicas = self.sample_replicas(model);
+        let led_replicas = replicas.iter().filter(|(shard, _)| self.placement_host.is_shard_leader(**shard));
+        let samples = led_replicas.map(|(&shard, &ReplicaSample { size_bytes, .. })| {
+            self.core.sample_databases(shard, outputs).map(move |databases| {
+                let mut databases = databases.ok()?;
+                databases.iter_mut().for_each(|sample| sample.size_bytes *= size_factor);
+                Some(ShardSample { shard, size_bytes, databases })
+            })
+        });
+        let samples = join_all(Vec::from_iter(samples));
+        let total_bytes = model.map_or(1 << 50, |model| model.total_bytes);
+        let capacity = DiskCapacity { total_bytes, usable_bytes: total_bytes / 10 * 9 };
+        let used_bytes = replicas.values().map(|replica| replica.size_bytes).sum();
+        let spare_bytes =
+            if self.disk_budget.is_full() { 0 } else { capacity.usable_bytes.saturating_sub(used_bytes) };
+        let (disk, log_stall_us) = (self.disk, self.budget.get_log_stall_us());
+        let task = samples.map(move |shards| {
+            let shards = shards.into_iter().flatten().collect();
+            drop(sender.send(NodeSample {
+                disk,
+                spare_bytes,
+                capacity,
+                used_cores: 0.0,
+                log_stall_us,
+                shards,
+                replicas,
+            }));
+        });
+        environment.executor.spawn_task(Some(self.id.node), task.boxed_local());
+    }
 }
 
 impl PlacementHost for SimulatedPlacementHost {
@@ -87,6 +160,17 @@ impl PlacementHost for SimulatedPlacementHost {
     fn confirm_routes(&self, shard: ShardId, results: Vec<(DatabaseId, bool)>) {
         let call = ShardInput::from_call(move |replica, _| replica.confirm_routes(&results));
         self.handle.send_input(self.process, ProcessInput::Shard(shard, call));
+    }
+
+    fn found_shard_without(&self, shard: ShardId, absent_nodes: Vec<NodeId>) {
+        self.handle.send_input(
+            self.process,
+            ProcessInput::Shard(shard, ShardInput::from_absent_founders(absent_nodes)),
+        );
+    }
+
+    fn publish_status(&self, status: Option<PlacementStatus>) {
+        *self.status.lock() = status;
     }
 
     fn sample_node(&self) -> BoxFuture<'_, NodeSample> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::future::{BoxFuture, join_all};
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use kuroshio_admission::{DiskBudget, DiskSpace, NodeBudget, RefusalQueue};
 use kuroshio_catalog::{Catalog, ReplicaAction, ShardRecord};
@@ -16,7 +16,7 @@ use kuroshio_core::{
 use kuroshio_feed::FeedHub;
 use kuroshio_moves::MoveDriver;
 use kuroshio_partitions::{BaseFetcher, CheckpointDriver, PartitionDirectory};
-use kuroshio_placement::{NodeSample, PlacementHost, ShardSample};
+use kuroshio_placement::NodeSample;
 use kuroshio_proto::{
     BaseFetch, BaseResult, DiskId, MessagePriority, NodeId, Now, RegionId, RequestError, ShardId,
     UnknownReason,
@@ -156,9 +156,9 @@ pub(crate) struct Process {
     checkpoint_driver: Arc<CheckpointDriver>,
     base_fetcher: Arc<BaseFetcher>,
     clock: Arc<Mutex<Clock>>,
-    disk: DiskId,
+    pub disk: DiskId,
     pub store: Arc<SegmentedStore>,
-    placement_host: Arc<SimulatedPlacementHost>,
+    pub placement_host: Arc<SimulatedPlacementHost>,
     pub core: NodeCore,
     cpu: Cpu,
     refusals: RefusalQueue<NodeOutput>,
@@ -239,6 +239,7 @@ impl Process {
                 disk: disk.id,
                 handle: environment.handle.clone(),
                 replicas: Mutex::default(),
+                status: Mutex::default(),
             }),
             core,
             cpu: Cpu::new(config.core_count),
@@ -789,30 +790,10 @@ impl Process {
         for record in view.topology.shards.values().filter(is_discarded) {
             environment.auditor.record_shard(&view.topology, record);
         }
-        view
-    }
-
-    fn sample_node(
-        &self,
-        sender: oneshot::Sender<NodeSample>,
-        outputs: &mut Outputs,
-        environment: &mut Environment,
-    ) {
-        let mut samples = Vec::new();
-        let shards = Vec::from_iter(self.placement_host.replicas.lock().keys().copied());
-        for shard in shards.into_iter().filter(|&shard| self.placement_host.is_shard_leader(shard)) {
-            let receiver = self.core.sample_databases(shard, outputs);
-            samples.push(receiver.map(move |databases| {
-                Some(ShardSample { shard, size_bytes: 0, databases: databases.ok()? })
-            }));
+        if view.topology.shards.values().any(|record| kuroshio_proto::is_revision_sealed(record.revision)) {
+            environment.handle.publish_activations(environment.auditor.moves.get_activations());
         }
-        let (disk, log_stall_us) = (self.disk, self.budget.get_log_stall_us());
-        let spare_bytes = if self.disk_budget.is_full() { 0 } else { u64::MAX };
-        let task = join_all(samples).map(move |shards| {
-            let shards = shards.into_iter().flatten().collect();
-            drop(sender.send(NodeSample { disk, spare_bytes, used_cores: 0.0, log_stall_us, shards }));
-        });
-        environment.executor.spawn_task(Some(self.id.node), task.boxed_local());
+        view
     }
 
     fn spawn_catalog_tasks(&self, environment: &mut Environment) {

@@ -69,7 +69,11 @@ impl DatabaseClient {
 
     /// Returns the location of the database.
     pub fn get_route(&self) -> Route {
-        *self.0.routes.borrow().last().expect("there is a first route")
+        let mut routes = self.0.routes.borrow_mut();
+        let (database, known_count) = (routes[0].database, routes.len() - 1);
+        let shards = self.0.handle.list_published_activations(database).into_iter().skip(known_count);
+        routes.extend(shards.map(|shard| Route { shard, database }));
+        *routes.last().expect("there is a first route")
     }
 
     /// See [`History::record_accepted_loss`].
@@ -90,8 +94,8 @@ impl DatabaseClient {
     /// Adds the routes of the moves that controllers have made.
     pub(crate) fn follow_automatic_moves(&self, simulation: &Simulation) {
         if simulation.environment.config.placement.is_some() {
-            let known_count = self.0.routes.borrow().len() - 1;
             let shards = simulation.environment.auditor.moves.list_activations(self.get_route().database);
+            let known_count = self.0.routes.borrow().len() - 1;
             shards[known_count..].iter().for_each(|&shard| self.record_move(shard));
         }
     }
@@ -106,11 +110,12 @@ impl DatabaseClient {
 
     /// Returns the current route or, like a gateway with a stale catalog, sometimes an earlier one.
     fn draw_route(&self) -> Route {
+        let route = self.get_route();
         let (routes, mut random) = (self.0.routes.borrow(), self.0.random.borrow_mut());
         if routes.len() > 1 && rand::Rng::random_ratio(&mut *random, 1, 4) {
             return random.choose_value(&routes);
         }
-        self.get_route()
+        route
     }
 
     /// Creates the database, without the catalog.

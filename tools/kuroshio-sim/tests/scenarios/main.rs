@@ -33,6 +33,7 @@ mod reads;
 mod remote_leaders;
 mod remote_watermarks;
 mod repairs;
+mod replacements;
 mod restarts;
 mod retries;
 mod retry_storms;

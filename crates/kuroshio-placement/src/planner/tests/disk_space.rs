@@ -1,5 +1,8 @@
 //! Balance beside nodes with little disk space.
 
+use kuroshio_catalog::DatabaseRecord;
+use kuroshio_proto::ProtocolVersion;
+
 use super::*;
 
 const SHARD_BYTES: u64 = 172 << 20;
@@ -8,7 +11,8 @@ const SHARD_BYTES: u64 = 172 << 20;
 fn add_small_node(capacity_bytes: u64) -> (Model, NodeId, Vec<ShardId>) {
     let mut model = Model::new(&[3]);
     let shards: Vec<_> = model.topology.shards.keys().copied().collect();
-    let report = ShardReport { size_bytes: SHARD_BYTES, ..ShardReport::default() };
+    let report =
+        ShardReport { disk_bytes: SHARD_BYTES, projected_bytes: SHARD_BYTES, ..ShardReport::default() };
     model.shard_reports.extend(shards.iter().map(|&shard| (shard, report.clone())));
     let node = model.add_node("zone-0", 64);
     model.capacities_bytes.insert(node, capacity_bytes);
@@ -16,8 +20,8 @@ fn add_small_node(capacity_bytes: u64) -> (Model, NodeId, Vec<ShardId>) {
 }
 
 #[test]
-fn balance_leaves_space_for_the_growth_of_the_reserve() {
-    for (capacity_bytes, expected_count) in [(SHARD_BYTES * 3 / 2, 0), (SHARD_BYTES * 7 / 2, 1)] {
+fn balance_makes_no_node_clearly_fuller_than_the_mean() {
+    for (capacity_bytes, expected_count) in [(20 * SHARD_BYTES, 0), (60 * SHARD_BYTES, 2)] {
         let (mut model, ..) = add_small_node(capacity_bytes);
         model.run_for(3_600_000);
         assert_eq!(model.transfer_count, expected_count, "capacity_bytes is {capacity_bytes}");
@@ -26,36 +30,47 @@ fn balance_leaves_space_for_the_growth_of_the_reserve() {
 
 #[test]
 fn repair_after_a_leader_change_sends_no_replica_to_a_node_that_cannot_hold_it() {
-    for is_controller_new in [false, true] {
+    for (version, is_controller_new) in [ProtocolVersion::V8, ProtocolVersion::V9]
+        .into_iter()
+        .flat_map(|version| [(version, false), (version, true)])
+    {
         let (mut model, ..) = add_small_node(SHARD_BYTES);
+        model.topology.cluster_version.active = version;
         model.stopped_nodes.insert(NodeId(0));
         model.run_for(120_000);
         if is_controller_new {
-            model.hysteresis.shard_sizes_bytes.clear();
+            model.hysteresis.shard_sizes.clear();
         }
         model.omits_shard_reports = true;
         model.run_for(if is_controller_new { 3 * ROUND_MS } else { 120_000 });
-        assert_eq!(model.transfer_count, 0, "is_controller_new is {is_controller_new}");
+        assert_eq!(model.transfer_count, 0, "version is {version}, is_controller_new is {is_controller_new}");
     }
 }
 
 #[test]
 fn shard_whose_size_is_never_reported_is_repaired() {
     let (mut model, ..) = add_small_node(1 << 40);
-    model.omits_shard_reports = true;
+    (model.topology.cluster_version.active, model.omits_shard_reports) = (ProtocolVersion::V8, true);
+    model.hysteresis.shard_sizes.clear();
     model.stopped_nodes.insert(NodeId(0));
     model.run_for(120_000);
     assert_eq!(model.count_replicas(NodeId(0)), 0);
 }
 
 #[test]
-fn balance_counts_a_replica_that_the_report_still_omits() {
-    let (mut model, node, _) = add_small_node(3 * SHARD_BYTES);
-    assert!((0..100).any(|_| model.run_round() && model.transfer_count > 0));
-    // The node reports the spare space that it had before the transfer.
-    model.capacities_bytes.insert(node, 5 * SHARD_BYTES);
-    model.run_for(3 * ROUND_MS);
-    assert_eq!(model.transfer_count, 1);
+fn repair_counts_a_replica_that_the_report_still_omits() {
+    for version in [ProtocolVersion::V8, ProtocolVersion::V9] {
+        let (mut model, node, _) = add_small_node(5 * SHARD_BYTES / 2);
+        (model.topology.cluster_version.active, model.round_copy_bytes) = (version, SHARD_BYTES / 100);
+        model.stopped_nodes.insert(NodeId(0));
+        model.run_for(600_000);
+        let shards = model.topology.iter_node_shards(node);
+        assert_eq!(
+            shards.filter(|shard| model.get_shard_bytes(shard.id) > 0).count(),
+            2,
+            "version is {version}"
+        );
+    }
 }
 
 #[test]
@@ -77,7 +92,7 @@ fn limit_spare_bytes(model: &mut Model, node: NodeId, spare_bytes: u64) {
         |record: &DatabaseRecord| model.topology.shards[&record.route.shard].members.contains(&node);
     let databases = model.databases.iter().filter(|(record, ..)| is_stored(record));
     let stored_bytes: u64 = databases.map(|(.., size_bytes)| size_bytes).sum();
-    model.capacities_bytes.insert(node, 2 * stored_bytes + spare_bytes);
+    model.capacities_bytes.insert(node, stored_bytes + spare_bytes);
 }
 
 #[test]
@@ -112,12 +127,14 @@ fn moves_to_several_shards_share_the_space_of_their_node() {
         .map(|shard| shard.id.get_index())
         .collect();
     sources.repeat(20).into_iter().for_each(|index| model.add_database(index, 0.0, DATABASE_BYTES));
-    model.capacities_bytes.insert(NodeId(0), 15 * DATABASE_BYTES);
+    // The other nodes are as full, so that only the spare bytes limit the moves.
+    (1..6).for_each(|index| limit_spare_bytes(&mut model, NodeId(index), 12 * DATABASE_BYTES));
+    model.capacities_bytes.insert(NodeId(0), 4 * DATABASE_BYTES);
     // No report shows the space of an aborted move.
     model.aborts_moves = true;
     assert!((0..100).any(|_| model.run_round() && model.move_count > 0));
     model.run_for(3 * ROUND_MS);
-    assert_eq!(model.move_count, 5);
+    assert_eq!(model.move_count, 2);
 }
 
 #[test]
@@ -166,7 +183,10 @@ fn replica_returns_from_a_farther_region_only_if_it_fits_with_its_log() {
     let mut model = Model::new(&[3, 1, 3, 3]);
     let shard = iter_shared_shards(&model.topology, HOME, Survive::Region).next().unwrap().id;
     let node = NodeId::new(RegionId(1), 0);
-    model.shard_reports.insert(shard, ShardReport { size_bytes: SHARD_BYTES, ..ShardReport::default() });
+    model.shard_reports.insert(
+        shard,
+        ShardReport { disk_bytes: SHARD_BYTES, projected_bytes: SHARD_BYTES, ..ShardReport::default() },
+    );
     model.full_nodes.insert(node);
     model.run_controllers(&[1, 2, 3, 0].repeat(6));
     assert_eq!(model.list_member_regions(shard), [0, 2, 3]);

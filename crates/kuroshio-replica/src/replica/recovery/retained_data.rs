@@ -40,11 +40,11 @@ impl Replica {
             && self.awaits_history_confirmation()
     }
 
-    /// Returns whether a voter has reported this replica's removal, and only the leader's answer delays the deletion.
+    /// Returns whether a voter has reported this replica's removal, and only the leader's answer or its replacement delays the deletion.
     pub(in crate::replica) fn awaits_deletion(&self) -> bool {
         self.is_removed_from_shard()
             && self.get_voter_term().is_some()
-            && self.awaits_history_confirmation()
+            && (self.awaits_history_confirmation() || self.awaits_readmission())
             && !self.retains_overridden_data()
     }
 
