@@ -8,7 +8,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Both sides of a lost move commit](open/both-sides-of-lost-move-commit.md)
 - [A claim never delivers a key above 2,022 bytes](open/claim-passes-long-keys.md)
 - [A paused database that was idle during an outage can wait behind 200 later stalls](open/cold-database-waits-behind-later-stalls.md)
-- [A shard whose founder is lost is not abandoned while the controller keeps changing](open/controller-changes-prolong-founding.md)
 - [`restore --keep-tokens` drops a database's own tokens if the backup has another creation time and no id](open/creation-time-without-id-drops-own-token.md)
 - [A member that is cut from the other members takes long detours, and can refuse commits](open/cut-member-takes-long-detour.md)
 - [A cut-off node serves a database whose first creation the catalog has lost](open/cut-off-node-serves-lost-creation.md)
@@ -233,6 +232,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A token whose deletion was refused reached the next tenant's database](fixed/failed-deletion-grants-recreation.md)
 - [A failed `force-recovery --confirm-current-disks` took effect later](fixed/failed-override-acts-later.md)
 - [A failed `force-recovery --accept-data-loss` took effect later, and discarded commits](fixed/failed-override-loses-commits-later.md)
+- [A shard whose founder is lost is not abandoned while the controller keeps changing](fixed/controller-changes-prolong-founding.md)
 - [A founding that kept failing abandoned a shard every 30 s](fixed/failing-founding-abandons-shards.md)
 - [A fast clock on the backup machine made `restore --time` omit commits](fixed/fast-backup-clock-omits-commits.md)
 - [After a deletion through a node with a fast clock, a restarting gateway refuses later retries](fixed/fast-deletion-time-refuses-later-calls.md)

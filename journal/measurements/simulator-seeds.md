@@ -65,4 +65,4 @@ One of 100,000 failed. It was no wrong answer and lost no commit.
 
 | Seed | Violation | Cause |
 |---|---|---|
-| 40064031 | A shard was still being founded | The product. [Open](../bugs/open/controller-changes-prolong-founding.md) |
+| 40064031 | A shard was still being founded | The product. [Fixed](../bugs/fixed/controller-changes-prolong-founding.md) |

@@ -1,6 +1,6 @@
 //! The dedicated shards of the region.
 //!
-//! A hot or large database that shares its shard gets a dedicated one, and a hot one gets the largest nodes. It keeps
+//! A hot or large database that shares its shard, and is no partition, gets a dedicated one, and a hot one gets the largest nodes. It keeps
 //! that shard until it has been far below both thresholds for ten times as long; the vacant shard then waits for the next
 //! such database, or is removed. The purposes in the catalog say where each database belongs,
 //! so a later controller finishes what an earlier one began.
@@ -156,6 +156,7 @@ impl<'a> Planner<'a> {
         let loads = report.databases.iter().filter(|load| is_dominant(self.config, load));
         let (leaving, staying): (Vec<_>, Vec<_>) = loads
             .filter_map(|load| Some((&**records.get(&load.database)?, load)))
+            .filter(|(database, _)| database.get_parent().is_none())
             .partition(|(database, _)| {
                 database.route.shard != shard.id || self.find_dedicated_shard(database).is_some()
             });
@@ -247,9 +248,13 @@ impl<'a> Planner<'a> {
     pub(super) fn has_isolable_database(&self, report: &ShardReport) -> bool {
         report.databases.iter().filter(|load| is_dominant(self.config, load)).any(|load| {
             let record = self.observation.databases.records.get(&load.database);
-            record.is_some_and(|record| match self.find_dedicated_shard(record) {
-                Some(shard) => record.move_target.is_some() || self.has_space_for_database(shard.id, record),
-                None => self.can_isolate_database(record, load),
+            record.filter(|record| record.get_parent().is_none()).is_some_and(|record| {
+                match self.find_dedicated_shard(record) {
+                    Some(shard) => {
+                        record.move_target.is_some() || self.has_space_for_database(shard.id, record)
+                    }
+                    None => self.can_isolate_database(record, load),
+                }
             })
         })
     }

@@ -160,7 +160,7 @@ impl Fixture {
 }
 
 /// Restarts the node `name` on a small file system, and waits until it is a voter of all its shards.
-async fn mount_disk(cluster: &mut TestCluster, name: &str) -> SmallFileSystem {
+pub async fn mount_disk(cluster: &mut TestCluster, name: &str) -> SmallFileSystem {
     let wait_for_voters = async |cluster: &TestCluster| {
         wait_until("every shard has three voters", async || {
             let replicas = cluster.read_status(name).await.replicas;
@@ -177,7 +177,7 @@ async fn mount_disk(cluster: &mut TestCluster, name: &str) -> SmallFileSystem {
 }
 
 /// Commits one bundle of 960 incompressible kB for each of `indexes`.
-async fn write_bundles(database: &Database, indexes: Range<u32>) {
+pub async fn write_bundles(database: &Database, indexes: Range<u32>) {
     for bundle_index in indexes {
         let set_value = |bundle: BundleBuilder, index: u32| {
             let mut bytes = vec![0; 60_000];

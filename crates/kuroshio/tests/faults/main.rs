@@ -25,4 +25,5 @@ mod resumption;
 mod second_failure;
 mod silent_shards;
 mod slow_nodes;
+mod small_shards;
 mod verify_command;
