@@ -164,6 +164,8 @@ impl Placement<'_> {
         } else {
             observer.remote = None;
         }
+        // A node that has started on an old disk may lead before its topology has the later nodes.
+        observation.reports.retain(|node, _| topology.nodes.contains_key(node));
         Ok(Some(observation))
     }
 
