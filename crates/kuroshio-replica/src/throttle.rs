@@ -24,9 +24,9 @@ pub(crate) struct Throttle {
 }
 
 impl Context {
-    /// Returns whether the shard has fewer voters than its target, so that a transfer restores its redundancy.
+    /// Returns whether the shard survives no failure until a transfer has added a voter.
     pub fn lacks_voter(&self) -> bool {
-        self.membership.voters.len() < self.membership.target.len()
+        self.membership.voters.len() < self.membership.target.len().min(3)
     }
 
     /// Returns whether a chunk may be sent or requested.

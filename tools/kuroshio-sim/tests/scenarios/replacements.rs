@@ -31,19 +31,19 @@ fn write_rows(simulation: &mut Simulation, client: &DatabaseClient, indexes: std
 
 #[test]
 fn shards_of_a_founder_that_never_starts_are_founded_without_it() {
-    let config = build_config(12, build_fast_placement());
+    let config = build_config(13, build_fast_placement());
     let list_founders = |id| {
         BTreeSet::from_iter(config.spec.shards.iter().find(|shard| shard.id == id).unwrap().founders.clone())
     };
     let (catalog_nodes, control_nodes) =
         (list_founders(ShardId::CATALOG), list_founders(get_control_shard(HOME)));
     let other_node =
-        (0..12).map(NodeId).find(|node| !catalog_nodes.contains(node) && !control_nodes.contains(node));
+        (0..13).map(NodeId).find(|node| !catalog_nodes.contains(node) && !control_nodes.contains(node));
     for absent_node in [other_node.unwrap(), *control_nodes.difference(&catalog_nodes).next().unwrap()] {
         let mut simulation = Simulation::new(config.clone(), 0);
         simulation.destroy_node(absent_node);
         let topology = simulation.wait_until_placed();
-        assert!(topology.iter_node_shards(absent_node).next().is_none() && topology.shards.len() == 13);
+        assert!(topology.iter_node_shards(absent_node).next().is_none() && topology.shards.len() == 14);
     }
 }
 

@@ -152,10 +152,12 @@ fn start_filled_scenario(adjust_setup: impl FnOnce(&mut Setup)) -> Scenario {
 }
 
 #[test]
-fn snapshot_takes_only_the_lowest_rate_of_late_nodes_and_finishes() {
+fn snapshot_takes_only_the_lowest_rate_of_late_nodes_unless_a_voter_is_missing() {
     // The delay is constant, like that under overload control, so it is the baseline of the commit latency.
-    for (delay_ms, expected_ms) in [(8, 0..1_500), (16, 3_000..6_000)] {
-        let mut scenario = start_filled_scenario(|_| {});
+    for (delay_ms, founders, expected_ms) in
+        [(8, &[A, B, C][..], 0..1_500), (16, &[A, B, C], 3_000..6_000), (16, &[A, B], 0..1_500)]
+    {
+        let mut scenario = start_filled_scenario(|setup| setup.founders = founders.into());
         let nodes = scenario.simulation.list_nodes();
         scenario.simulation.disrupt_links(&nodes, &nodes, LinkFault::Delay(delay_ms * MILLISECOND));
         let options = FixedRateOptions {
@@ -169,7 +171,7 @@ fn snapshot_takes_only_the_lowest_rate_of_late_nodes_and_finishes() {
         let load =
             FixedRateLoad::start(&mut scenario.simulation, scenario.client.clone(), MILLISECOND, options);
         scenario.simulation.run_for(3 * SECOND);
-        scenario.simulation.set_members(scenario.shard, vec![A, B, C, SPARE]);
+        scenario.simulation.set_members(scenario.shard, [founders, &[SPARE]].concat());
         scenario.wait_for_status(SPARE, |status| status.is_installing_snapshot);
         let start_us = scenario.simulation.get_time_us();
         scenario.wait_for_status(SPARE, |status| status.is_ready);
