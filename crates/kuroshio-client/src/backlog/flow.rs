@@ -8,9 +8,8 @@ use kuroshio_proto::RequestClass;
 use super::baseline::{Baseline, FlowLoad, Sample};
 use super::window::{DelayWindow, MIN_SIZE, WindowPolicy};
 
-pub(super) const FLOW_POLICY: WindowPolicy = WindowPolicy { target_delay_ms: 150.0, burst_size: 1024.0 };
-/// A flow is stalled once its calls in flight have had no reply for this time.
-pub(super) const STALL_TIMEOUT_MS: u64 = 1000;
+pub(super) const FLOW_POLICY: WindowPolicy =
+    WindowPolicy { target_delay_ms: 150.0, burst_size: 1024.0, slow_start_gain: 0.5 };
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) struct FlowKey {
@@ -25,11 +24,15 @@ pub(super) struct Flow {
     pub waiting_tags: BTreeSet<u64>,
     /// Whether the flow is in `Backlog::turns`.
     pub has_turn: bool,
-    /// The calls that may still go before those of other flows.
+    /// The round in which the flow has its next turn, unless it has `priority_count`.
+    pub next_round: u64,
+    /// The calls that may still pass a full window of the client, because answers have shown no delay.
     pub priority_count: u32,
     baseline: Option<Baseline>,
     /// The later of the latest reply and the time at which the window ceased to be empty.
     pub progress_ms: u64,
+    /// The flow is stalled once its calls in flight have had no reply for this time.
+    stall_timeout_ms: u64,
     /// Whether the latest call that left the window did so during a stall, which then outlasts an empty window.
     was_stalled: bool,
     /// The later of the end of the latest stall and the time at which the queue ceased to be empty.
@@ -45,9 +48,11 @@ impl Flow {
             window: DelayWindow::new(FLOW_POLICY),
             waiting_tags: BTreeSet::new(),
             has_turn: false,
-            priority_count: 1,
+            next_round: 0,
+            priority_count: 0,
             baseline: None,
             progress_ms: now_ms,
+            stall_timeout_ms: 0,
             was_stalled: false,
             drain_start_ms: now_ms,
             drained_count: 0,
@@ -59,7 +64,7 @@ impl Flow {
     }
 
     pub fn is_stalled(&self, now_ms: u64) -> bool {
-        self.window.in_flight_count > 0 && now_ms >= self.progress_ms + STALL_TIMEOUT_MS
+        self.window.in_flight_count > 0 && now_ms >= self.progress_ms + self.stall_timeout_ms
     }
 
     /// A stalled flow has the smallest window, so that the backlog of an outage does not fill the gateways' memory.
@@ -85,7 +90,8 @@ impl Flow {
         self.waiting_tags.insert(tag);
     }
 
-    pub fn record_sent_call(&mut self, now_ms: u64) {
+    pub fn record_sent_call(&mut self, now_ms: u64, stall_timeout_ms: u64) {
+        self.stall_timeout_ms = stall_timeout_ms;
         if self.window.in_flight_count == 0 && !self.was_stalled {
             self.progress_ms = now_ms;
         }

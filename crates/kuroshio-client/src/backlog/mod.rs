@@ -3,28 +3,43 @@
 //! A call needs a [`Permit`] of two windows: that of its flow, which confines the backlog of one database, and that of the client,
 //! which bounds the sum of many light flows. Each flow is first in, first out, and flows take turns for the client's window.
 //!
-//! The client's window protects only the queues that all flows share. So a flow whose answers show no delay goes first, and a
+//! The client's window protects only the queues that all flows share. So a flow whose answers show no delay passes it, and a
 //! call stops counting in it once it is refused or overdue. The outage or overload of a region then does not delay the others.
 
 mod baseline;
 mod flow;
 mod window;
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
 use foldhash::HashMap;
 use slab::Slab;
 
 use self::baseline::Sample;
 pub(crate) use self::flow::FlowKey;
-use self::flow::{FLOW_POLICY, Flow, STALL_TIMEOUT_MS};
+use self::flow::{FLOW_POLICY, Flow};
 use self::window::{DelayWindow, WindowPolicy};
 
-/// Twice that of a flow, so that one flow cannot fill the client's window.
+/// Twice that of a flow, so that one flow cannot fill the client's window. With a slow start, the answers of a few idle nodes
+/// would outweigh those of saturated ones.
 const CLIENT_POLICY: WindowPolicy = WindowPolicy {
     target_delay_ms: 2.0 * FLOW_POLICY.target_delay_ms,
     burst_size: 2.0 * FLOW_POLICY.burst_size,
+    slow_start_gain: 0.0,
 };
+/// A call is overdue after twice the latency that 95% of the answers stay below, within these bounds. With a fixed time, the calls
+/// of an overload that has exceeded it would escape the client's window.
+const MIN_OVERDUE_MS: f64 = 1000.0;
+const MAX_OVERDUE_MS: f64 = 5000.0;
+/// The changes of that time by a later and by an earlier answer.
+const OVERDUE_GROWTH: f64 = 1.01;
+const OVERDUE_DECAY: f64 = 0.9995;
+/// The unused turns that a flow may make up for. With thousands of flows a round takes a second, which the calls of a flow below
+/// its share would otherwise wait for.
+const MAX_SAVED_TURN_COUNT: u64 = 16;
+/// The round of the turns that need no capacity of the client's window.
+const PRIORITY_ROUND: u64 = 0;
 /// The time for which an idle flow keeps its baseline.
 const IDLE_FLOW_TIMEOUT_MS: u64 = 60_000;
 
@@ -34,7 +49,8 @@ pub(crate) struct Permit {
     sent_ms: u64,
     /// The calls of the flow that were in flight at `sent_ms`.
     load: u32,
-    is_in_client_window: bool,
+    /// The time until which the call counts in the client's window, or `None` once it has left that.
+    expiry_ms: Option<u64>,
     /// The latency of a refused call includes its backoffs.
     was_refused: bool,
 }
@@ -43,8 +59,12 @@ pub(crate) struct Backlog {
     flows: Slab<Flow>,
     flow_indexes: HashMap<FlowKey, usize>,
     client_window: DelayWindow,
-    /// The flows that wait only for `client_window`.
-    turns: VecDeque<usize>,
+    overdue_ms: f64,
+    /// The flows that wait only for `client_window`: the round of each, a number that orders those of one round, and its index.
+    turns: BinaryHeap<Reverse<(u64, u64, usize)>>,
+    turn_count: u64,
+    /// The latest round in which a flow has had its turn.
+    round: u64,
     /// The flow whose queue was the longest when it last grew. It may have been removed.
     longest_index: usize,
     /// The next element of `flows` that is tested for idleness.
@@ -57,7 +77,10 @@ impl Backlog {
             flows: Slab::new(),
             flow_indexes: HashMap::default(),
             client_window: DelayWindow::new(CLIENT_POLICY),
-            turns: VecDeque::new(),
+            overdue_ms: MIN_OVERDUE_MS,
+            turns: BinaryHeap::new(),
+            turn_count: 0,
+            round: PRIORITY_ROUND + 1 + MAX_SAVED_TURN_COUNT,
             longest_index: 0,
             sweep_index: 0,
         }
@@ -109,8 +132,16 @@ impl Backlog {
     /// Returns a permit for the new call `tag`, or else queues it.
     pub(crate) fn add_call(&mut self, now_ms: u64, flow_index: usize, tag: u64) -> Option<Permit> {
         let flow = &mut self.flows[flow_index];
-        if flow.waiting_tags.is_empty() && flow.has_capacity(now_ms) && self.client_window.has_capacity() {
-            assert!(self.turns.is_empty(), "{} flows wait for a window with capacity", self.turns.len());
+        let has_capacity = self.client_window.has_capacity();
+        assert!(
+            !has_capacity || self.turns.is_empty(),
+            "{} flows wait for a window with capacity",
+            self.turns.len()
+        );
+        if flow.waiting_tags.is_empty()
+            && flow.has_capacity(now_ms)
+            && (has_capacity || flow.priority_count > 0)
+        {
             return Some(self.issue_permit(now_ms, flow_index));
         }
         flow.push_call(now_ms, tag);
@@ -129,22 +160,25 @@ impl Backlog {
     /// Returns the flow and the tag of the next call for which both windows have capacity. It stays in its queue until
     /// [`Self::release_call`] or [`Self::remove_waiting_call`].
     pub(crate) fn peek_call(&mut self) -> Option<(usize, u64)> {
-        while self.client_window.has_capacity() {
-            let flow_index = *self.turns.front()?;
+        while let Some(&Reverse((round, _, flow_index))) = self.turns.peek()
+            && (round == PRIORITY_ROUND || self.client_window.has_capacity())
+        {
             let flow = &mut self.flows[flow_index];
             if let Some(&tag) = flow.waiting_tags.first() {
                 return Some((flow_index, tag));
             }
             flow.has_turn = false;
-            self.turns.pop_front();
+            self.turns.pop();
         }
         None
     }
 
     /// Removes the call that [`Self::peek_call`] has returned, and ends the turn of its flow.
     pub(crate) fn release_call(&mut self, now_ms: u64) -> Permit {
-        let flow_index = self.turns.pop_front().expect("peek_call has returned a call");
+        let Reverse((round, _, flow_index)) = self.turns.pop().expect("peek_call has returned a call");
         let flow = &mut self.flows[flow_index];
+        self.round = self.round.max(round);
+        flow.next_round = flow.next_round.max(round + 1);
         flow.has_turn = false;
         flow.waiting_tags.pop_first();
         let permit = self.issue_permit(now_ms, flow_index);
@@ -154,14 +188,14 @@ impl Backlog {
 
     fn issue_permit(&mut self, now_ms: u64, flow_index: usize) -> Permit {
         let flow = &mut self.flows[flow_index];
-        let is_in_client_window = !flow.is_stalled(now_ms);
-        flow.record_sent_call(now_ms);
-        self.client_window.in_flight_count += u32::from(is_in_client_window);
+        let expiry_ms = (!flow.is_stalled(now_ms)).then_some(now_ms + self.overdue_ms as u64);
+        flow.record_sent_call(now_ms, self.overdue_ms as u64);
+        self.client_window.in_flight_count += u32::from(expiry_ms.is_some());
         Permit {
             flow_index,
             sent_ms: now_ms,
             load: flow.window.in_flight_count,
-            is_in_client_window,
+            expiry_ms,
             was_refused: false,
         }
     }
@@ -170,10 +204,12 @@ impl Backlog {
         let flow = &mut self.flows[flow_index];
         if !flow.has_turn && !flow.waiting_tags.is_empty() && flow.has_capacity(now_ms) {
             flow.has_turn = true;
-            match flow.priority_count {
-                0 => self.turns.push_back(flow_index),
-                _ => self.turns.push_front(flow_index),
-            }
+            let round = match flow.priority_count {
+                0 => flow.next_round.max(self.round - MAX_SAVED_TURN_COUNT),
+                _ => PRIORITY_ROUND,
+            };
+            self.turn_count += 1;
+            self.turns.push(Reverse((round, self.turn_count, flow_index)));
         }
     }
 
@@ -184,6 +220,8 @@ impl Backlog {
             self.flows[permit.flow_index].record_answer(now_ms, Sample { latency_ms, load: permit.load });
         if !permit.was_refused {
             self.client_window.record_answer(latency_ms, delay_ms);
+            let factor = if 2.0 * latency_ms > self.overdue_ms { OVERDUE_GROWTH } else { OVERDUE_DECAY };
+            self.overdue_ms = (self.overdue_ms * factor).clamp(MIN_OVERDUE_MS, MAX_OVERDUE_MS);
         }
     }
 
@@ -197,7 +235,7 @@ impl Backlog {
         self.request_turn(now_ms, permit.flow_index);
     }
 
-    /// Removes `permit` from the client's window if it is [`STALL_TIMEOUT_MS`] old.
+    /// Removes `permit` from the client's window if its call is overdue.
     pub(crate) fn expire_permit(&mut self, now_ms: u64, permit: &mut Permit) {
         if now_ms >= permit.get_expiry_ms() {
             self.leave_client_window(permit);
@@ -205,7 +243,7 @@ impl Backlog {
     }
 
     fn leave_client_window(&mut self, permit: &mut Permit) {
-        self.client_window.in_flight_count -= u32::from(std::mem::take(&mut permit.is_in_client_window));
+        self.client_window.in_flight_count -= u32::from(permit.expiry_ms.take().is_some());
     }
 
     pub(crate) fn return_permit(&mut self, now_ms: u64, mut permit: Permit) {
@@ -222,6 +260,6 @@ impl Permit {
 
     /// Returns the time for [`Backlog::expire_permit`], or `u64::MAX` if that would change nothing.
     pub(crate) fn get_expiry_ms(&self) -> u64 {
-        if self.is_in_client_window { self.sent_ms + STALL_TIMEOUT_MS } else { u64::MAX }
+        self.expiry_ms.unwrap_or(u64::MAX)
     }
 }

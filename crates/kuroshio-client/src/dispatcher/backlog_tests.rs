@@ -212,6 +212,19 @@ fn light_flows_pass_the_backlog_of_many_flows_and_clients() {
 }
 
 #[test]
+fn flow_below_its_share_does_not_wait_for_a_round() {
+    let mut model = Model::new(1, |_| {});
+    // A round takes 800 ms, and the light flow sends four calls in every fifth.
+    model.advance_time(12_000, |model| {
+        (0..2 * CAPACITY)
+            .for_each(|index| model.start_commits(&format!("hot-{}", (20 * model.now_ms + index) % 8000), 1));
+        model.start_commits("light", 4 * u64::from(model.now_ms % 4000 == 3999));
+    });
+    model.finish_calls();
+    model.assert_answers("light", 7000..12_000, 1000);
+}
+
+#[test]
 fn outage_fails_no_call_before_its_deadline_and_delays_no_other_region() {
     for (outage_ms, expected_failure) in [(15_000, None), (40_000, Some(UnknownReason::Timeout))] {
         let mut model = Model::new(1, |_| {});

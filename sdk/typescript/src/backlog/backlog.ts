@@ -6,17 +6,27 @@
  * client, which bounds the sum of many light flows. Each flow is first in, first out, and flows take turns for the
  * client's window.
  *
- * The client's window protects only the queues that all flows share. So a flow whose answers show no delay goes first,
+ * The client's window protects only the queues that all flows share. So a flow whose answers show no delay passes it,
  * and a call stops counting in it once it is refused or overdue. A failed region then does not delay the others.
  */
 
 import type { Call } from "../call.js";
 import { RequestError } from "../errors.js";
-import { BURST_SIZE, Flow, STALL_TIMEOUT_MS, TARGET_DELAY_MS } from "./flow.js";
+import { BURST_SIZE, Flow, TARGET_DELAY_MS } from "./flow.js";
+import { Turns } from "./turns.js";
 import { DelayWindow } from "./window.js";
 
 /** A call that is sent with less time left would probably expire in flight, and waste the capacity that it uses. */
 const MIN_REMAINING_MS = 1000;
+/**
+ * A call is overdue after twice the latency that 95% of the answers stay below, within these bounds. With a fixed time,
+ * the calls of an overload that has exceeded it would escape the client's window.
+ */
+const MIN_OVERDUE_MS = 1000;
+const MAX_OVERDUE_MS = 5000;
+/** The changes of that time by a later and by an earlier answer. */
+const OVERDUE_GROWTH = 1.01;
+const OVERDUE_DECAY = 0.9995;
 /** The time for which an idle flow keeps its baseline. */
 const IDLE_FLOW_TIMEOUT_MS = 60_000;
 /** The permits of this period leave the client's window together. */
@@ -41,14 +51,17 @@ export interface Permit {
 
 export class Backlog {
   readonly #flows = new Map<string, Flow>();
-  /** Twice that of a flow, so that one flow cannot fill it. */
-  readonly #window = new DelayWindow(2 * TARGET_DELAY_MS, 2 * BURST_SIZE);
+  /**
+   * Twice that of a flow, so that one flow cannot fill it. With a slow start, the answers of a few idle nodes would
+   * outweigh those of saturated ones.
+   */
+  readonly #window = new DelayWindow(2 * TARGET_DELAY_MS, 2 * BURST_SIZE, 0);
+  #overdueMs = MIN_OVERDUE_MS;
   /** Oldest first. */
   readonly #groups: PermitGroup[] = [];
-  /** The flows that wait only for `#window`: a stack of those with priority, and a queue of the others. */
-  readonly #priorityTurns: Flow[] = [];
-  #turns: Flow[] = [];
-  #turnIndex = 0;
+  /** The flows that wait only for `#window`, and those that are about to pass it. */
+  readonly #turns = new Turns();
+  readonly #priorityFlows: Flow[] = [];
   /** The flow whose queue was the longest when it last grew. */
   #longestFlow: Flow | undefined;
   #sweepTimeMs = performance.now();
@@ -100,7 +113,7 @@ export class Backlog {
   addCall(call: Call, flow: Flow): boolean {
     const nowMs = call.startMs;
     call.flow = flow;
-    if (flow.waitingCount === 0 && flow.hasCapacity(nowMs) && this.#window.hasCapacity()) {
+    if (flow.waitingCount === 0 && flow.hasCapacity(nowMs) && (this.#window.hasCapacity() || flow.priorityCount > 0)) {
       this.#issuePermit(nowMs, call, flow);
       return true;
     }
@@ -116,8 +129,12 @@ export class Backlog {
   recordAnswer({ flow, permit }: Call): void {
     if (!flow || !permit) return;
     const nowMs = performance.now();
-    const delayMs = flow.recordAnswer(nowMs, nowMs - permit.sentMs, permit.load);
-    if (!permit.wasRefused) this.#window.recordAnswer(nowMs - permit.sentMs, delayMs);
+    const latencyMs = nowMs - permit.sentMs;
+    const delayMs = flow.recordAnswer(nowMs, latencyMs, permit.load);
+    if (permit.wasRefused) return;
+    this.#window.recordAnswer(latencyMs, delayMs);
+    const factor = 2 * latencyMs > this.#overdueMs ? OVERDUE_GROWTH : OVERDUE_DECAY;
+    this.#overdueMs = Math.min(Math.max(this.#overdueMs * factor, MIN_OVERDUE_MS), MAX_OVERDUE_MS);
   }
 
   /** Records that an attempt was refused as `overloaded`. The call keeps its permit, so that no other takes its turn. */
@@ -149,7 +166,7 @@ export class Backlog {
     if (nowMs >= (this.#groups.at(-1)?.startMs ?? -Infinity) + GROUP_DURATION_MS)
       this.#groups.push({ startMs: nowMs, permitCount: 0 });
     const group = flow.isStalled(nowMs) ? undefined : this.#groups.at(-1);
-    flow.recordSentCall(nowMs);
+    flow.recordSentCall(nowMs, this.#overdueMs);
     call.permit = { sentMs: nowMs, load: flow.window.inFlightCount, group, wasRefused: false };
     if (!group) return;
     group.permitCount++;
@@ -167,27 +184,24 @@ export class Backlog {
   #requestTurn(nowMs: number, flow: Flow): void {
     if (flow.hasTurn || flow.waitingCount === 0 || !flow.hasCapacity(nowMs)) return;
     flow.hasTurn = true;
-    (flow.priorityCount > 0 ? this.#priorityTurns : this.#turns).push(flow);
+    if (flow.priorityCount > 0) this.#priorityFlows.push(flow);
+    else this.#turns.addFlow(flow);
   }
 
   #takeTurn(): Flow | undefined {
-    if (this.#turnIndex > this.#turns.length / 2)
-      [this.#turns, this.#turnIndex] = [this.#turns.slice(this.#turnIndex), 0];
-    return (
-      this.#priorityTurns.pop() ?? (this.#turnIndex < this.#turns.length ? this.#turns[this.#turnIndex++] : undefined)
-    );
+    return this.#priorityFlows.pop() ?? (this.#window.hasCapacity() ? this.#turns.takeFlow() : undefined);
   }
 
   /** Sends the waiting calls for which the windows have capacity. */
   #serveCalls(nowMs: number): void {
     if (this.#isServing) return;
     this.#isServing = true;
-    while (this.#groups.length > 0 && nowMs >= this.#groups[0]!.startMs + STALL_TIMEOUT_MS) {
+    while (this.#groups.length > 0 && nowMs >= this.#groups[0]!.startMs + this.#overdueMs) {
       const group = this.#groups.shift()!;
       this.#window.inFlightCount -= group.permitCount;
       group.permitCount = 0;
     }
-    for (let flow; this.#window.hasCapacity() && (flow = this.#takeTurn()); this.#requestTurn(nowMs, flow)) {
+    for (let flow; (flow = this.#takeTurn()); this.#requestTurn(nowMs, flow)) {
       flow.hasTurn = false;
       this.#sendOldestCall(nowMs, flow);
     }

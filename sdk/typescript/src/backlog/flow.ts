@@ -6,16 +6,17 @@ import { DelayWindow, MIN_SIZE } from "./window.js";
 
 export const TARGET_DELAY_MS = 150;
 export const BURST_SIZE = 1024;
-/** A flow is stalled once its calls in flight have had no reply for this time. */
-export const STALL_TIMEOUT_MS = 1000;
+const SLOW_START_GAIN = 0.5;
 
 export class Flow {
-  readonly window = new DelayWindow(TARGET_DELAY_MS, BURST_SIZE);
+  readonly window = new DelayWindow(TARGET_DELAY_MS, BURST_SIZE, SLOW_START_GAIN);
   waitingCount = 0;
   /** Whether the flow waits only for the client's window. */
   hasTurn = false;
-  /** The calls that may still go before those of other flows. */
-  priorityCount = 1;
+  /** The round in which the flow has its next turn, unless it has `priorityCount`. */
+  nextRound = 0;
+  /** The calls that may still pass a full window of the client, because answers have shown no delay. */
+  priorityCount = 0;
   /** The later of the latest reply and the time at which the window ceased to be empty. */
   progressMs = performance.now();
   /** The later of the end of the latest stall and the time at which the queue ceased to be empty. */
@@ -26,6 +27,8 @@ export class Flow {
   #calls: Call[] = [];
   #headIndex = 0;
   readonly #baseline = new Baseline();
+  /** The flow is stalled once its calls in flight have had no reply for this time. */
+  #stallTimeoutMs = 0;
   /** Whether the latest call that left the window did so during a stall, which then outlasts an empty window. */
   #wasStalled = false;
 
@@ -34,7 +37,7 @@ export class Flow {
   }
 
   isStalled(nowMs: number): boolean {
-    return this.window.inFlightCount > 0 && nowMs >= this.progressMs + STALL_TIMEOUT_MS;
+    return this.window.inFlightCount > 0 && nowMs >= this.progressMs + this.#stallTimeoutMs;
   }
 
   /** A stalled flow has the smallest window, so that the backlog of an outage does not fill the gateways' memory. */
@@ -72,7 +75,8 @@ export class Flow {
     return this.#calls.at(-1);
   }
 
-  recordSentCall(nowMs: number): void {
+  recordSentCall(nowMs: number, stallTimeoutMs: number): void {
+    this.#stallTimeoutMs = stallTimeoutMs;
     if (this.window.inFlightCount++ === 0 && !this.#wasStalled) this.progressMs = nowMs;
     this.#drainedCount++;
     this.priorityCount = Math.max(this.priorityCount - 1, 0);
