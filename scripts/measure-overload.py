@@ -11,6 +11,7 @@ import contextlib
 import json
 import os
 import random
+import resource
 import shutil
 import signal
 import statistics
@@ -23,7 +24,8 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from dev_cluster import DevCluster, Json, get_available_cpus, pin_process, read_process_cpu_s, run_dev_cluster
+from dev_cluster import Bench, DevCluster, Json, get_available_cpus, pin_process, read_process_cpu_s, run_dev_cluster
+from overload_clients import COMMANDS, ScriptLoad, run_script_load
 
 WORKLOAD_DIRECTORY = Path(__file__).parent.parent / "workloads/overload"
 DEV_FLAGS = [
@@ -93,6 +95,15 @@ def pause_nodes_randomly(sampler: NodeSampler) -> None:
         list(pool.map(pause_node, range(len(sampler.cluster.pids))))
 
 
+def pause_remote_gateway(sampler: NodeSampler) -> None:
+    """Pauses a node outside the hot database's region for 250 ms, and then for 2 s."""
+    leader_index = sampler.cluster.pids.index(sampler.find_busiest_leader())
+    pid = sampler.cluster.pids[(leader_index + 3) % 6]
+    pause_process(pid, 0.25)
+    sampler.wait_until(6)
+    pause_process(pid, 2)
+
+
 @dataclass(frozen=True)
 class Scenario:
     """The limits are p99 latencies in ms above the RTT."""
@@ -114,34 +125,39 @@ SCENARIOS = {
     "starved-leader": Scenario(1600, 180, starve_leader),
     "moving-hot-spot": Scenario(600, 100),
     "noisy-nodes": Scenario(400, 300, pause_nodes_randomly, duplicate_limit_percent=5),
+    "stopped-gateway": Scenario(100, 1000, pause_remote_gateway),
     "subscribers-step": Scenario(2000, 200),
     "cluster-overload": Scenario(5000, 1000, duplicate_limit_percent=3, is_lasting=True),
 }
 
 
-def prepare_workload(name: str, arguments: argparse.Namespace, directory: Path) -> list[object]:
-    """Writes the workload of the scenario `name` to `directory`, and returns the flags that select it."""
+def start_load(
+    cluster: DevCluster, name: str, arguments: argparse.Namespace
+) -> contextlib.AbstractContextManager[Bench | ScriptLoad]:
     text = (WORKLOAD_DIRECTORY / f"{name}.toml").read_text()
-    rate = round(tomllib.loads(text)["rate"] * arguments.rate_factor)
+    workload, timeout_s = tomllib.loads(text), 5 if SCENARIOS[name].is_lasting else 30
+    rate = round(workload["rate"] * arguments.rate_factor)
+    if arguments.client != "rust":
+        return run_script_load(cluster, arguments.client, workload, rate, timeout_s)
     if arguments.client_count:
         text += f"\n[client]\ncount = {arguments.client_count}\n"
-    (directory / "workload.toml").write_text(text)
-    return ["--workload", directory / "workload.toml", f"--rate={rate}", "--max-in-flight-mib=4096"]
+    workload_path = cluster.directory / "workload.toml"
+    workload_path.write_text(text)
+    flags = [f"--rate={rate}", f"--request-timeout-s={timeout_s}", f"--threads={len(cluster.load_cpus)}"]
+    return cluster.run_bench("bench", "--workload", workload_path, "--max-in-flight-mib=4096", *flags)
 
 
 def run_scenario(programs: str, name: str, arguments: argparse.Namespace, label: str) -> dict[str, float]:
     scenario, (node_program, _, client_program) = SCENARIOS[name], programs.partition(",")
     cpus = get_available_cpus()
-    node_core_count = 3 if scenario.is_lasting else 6
-    if len(cpus) < 8:
-        sys.exit(f"{len(cpus)} cores are available, expected at least 8")
+    node_core_count = arguments.node_core_count or (3 if scenario.is_lasting else 6)
+    if len(cpus) <= node_core_count:
+        sys.exit(f"{len(cpus)} cores are available, expected more than the nodes' {node_core_count}")
     with run_dev_cluster(node_program, *DEV_FLAGS, cpus=cpus[-node_core_count:]) as cluster:
         for index, pid in enumerate(cluster.pids):
             pin_process(pid, [cpus[-1 - index % node_core_count]])
         cluster.program, cluster.load_cpus = client_program or node_program, cpus[:-node_core_count]
-        flags = [*prepare_workload(name, arguments, cluster.directory), f"--threads={len(cluster.load_cpus)}"]
-        flags.append(f"--request-timeout-s={5 if scenario.is_lasting else 30}")
-        with cluster.run_bench("bench", *flags) as bench, ThreadPoolExecutor(len(cluster.nodes) + 1) as pool:
+        with start_load(cluster, name, arguments) as bench, ThreadPoolExecutor(len(cluster.nodes) + 1) as pool:
             bench.wait_for_warmup()
             sampler = NodeSampler(cluster)
             tasks = [pool.submit(sampler.sample_node, node) for node in cluster.nodes]
@@ -164,7 +180,7 @@ def run_scenario(programs: str, name: str, arguments: argparse.Namespace, label:
     for prefix, tenant in [("hot", report["tenants"]["title"]), ("neighbor", report["tenants"]["neighbor"])]:
         result[f"{prefix}_unanswered"] = tenant["unknown_count"]
         result[f"{prefix}_p99_ms"] = max(
-            tenant[field]["answered_p99"] for field in LATENCY_FIELDS if tenant[field]["count"]
+            tenant[field]["answered_p99"] for field in LATENCY_FIELDS if tenant.get(field, {}).get("count")
         )
     bundle_count = sampler.sum_increases("pipeline_durable_bundles_total")
     result["duplicate_percent"] = 100 * sampler.sum_increases("pipeline_duplicates_total") / bundle_count
@@ -194,9 +210,12 @@ def main() -> None:
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--rate-factor", type=float, default=1.0)
+    parser.add_argument("--node-core-count", type=int, help="the cores that the six nodes share")
+    parser.add_argument("--client", choices=["rust", *COMMANDS], default="rust", help="see overload_clients.py")
     parser.add_argument("--client-count", type=int, help="the independent SDK clients of each region")
     parser.add_argument("--output-directory", type=Path, help="keeps the reports, logs and metrics of each run")
     arguments = parser.parse_args()
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     for name in arguments.scenarios:
         results: dict[str, list[dict[str, float]]] = {programs: [] for programs in arguments.programs}
         for repeat in range(arguments.repeats):
