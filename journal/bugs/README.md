@@ -15,7 +15,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A delayed `PUT` creates a deleted database again](open/delayed-creation-undoes-deletion.md)
 - [A deletion that is delayed after its wait for backups discards later commits](open/delayed-deletion-outlasts-closure.md)
 - [A shard loses its leader if a second disk fills during the handover from a full one](open/disk-fills-during-handover.md)
-- [One token's distant pollers can take all of a node's fetches for read-ahead](open/distant-pollers-exhaust-fetch-count.md)
 - [A string id from a backup of `08ba9a9b` or earlier does not return its outcome after a restore](open/earlier-backup-lacks-outcomes.md)
 - [Deno before 2.7.14 can send the token of a loopback URL to `HTTP_PROXY`](open/earlier-deno-proxies-loopback-token.md)
 - [An erasure by `3fea47d4` drops a pop's destination, so a later erasure leaves the entry](open/earlier-leader-drops-pop-destination.md)
@@ -23,7 +22,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A cluster that an earlier release configured with a round-trip time of 2,000 ms or more can fail to create and move databases](open/earlier-rtt-stops-catalog.md)
 - [Three separate empty 404 replies make `backup` replace a backup of format version 1](open/empty-404-replies-replace-earlier-backup.md)
 - [With a wrong clock, a delayed commit under a UUIDv7 applies in the next database of its name](open/fast-uuid-reaches-successor.md)
-- [Distant pollers with `omit_empty` stop the read-ahead of other databases](open/filtered-polls-stop-read-ahead.md)
 - [Former voters on machine images serve their old state](open/former-voters-on-images-serve.md)
 - [A node ends if a full disk fails an fsync](open/full-disk-fails-fsync.md)
 - [A full disk can refuse pops, deletions and strong reads of expired keys](open/full-disk-refuses-removals.md)
@@ -63,7 +61,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A saturated gateway can take over a second to refuse a commit](open/saturated-gateway-refuses-late.md)
 - [A saturated node or a large deletion delays the node's other databases](open/saturated-node-delays-other-databases.md)
 - [A bundle of 1,000 scores needs up to 270 MB of free space](open/scores-reserve-worst-case.md)
-- [Filtered polls of an idle distant feed with a short `wait_ms` can take 10 s, and get 503](open/short-polls-starve-at-end-confirmation.md)
 - [The first commits of a TypeScript client with a slow clock get `request_id_expired`](open/slow-client-clock-expires-first-id.md)
 - [A deleted database keeps its disk space during the snapshot of another shard](open/snapshot-retains-deleted-records.md)
 - [An image from when one node of an earlier release was the whole cluster leads alone](open/sole-voter-image-leads-alone.md)
@@ -183,6 +180,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Deno's `sum` took a further round trip between regions](fixed/deno-sum-crosses-regions-twice.md)
 - [A recreated database was described with the revision and settings of the deleted one](fixed/description-of-deleted-database.md)
 - [A refused `kuroshio dev` deleted the `cluster.json` of a deployed cluster](fixed/dev-deletes-cluster-file.md)
+- [One token's distant pollers can take all of a node's fetches for read-ahead](fixed/distant-pollers-exhaust-fetch-count.md)
 - [A distant subscriber of a busy feed falls behind](fixed/distant-subscriber-falls-behind.md)
 - [A distant subscriber that was behind a busy feed never caught up](fixed/distant-subscriber-never-catches-up.md)
 - [A leader with a slow clock returned an expired key if the third voter was distant](fixed/distant-voter-misses-read-clock-timeout.md)
@@ -243,6 +241,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A long poll waited for its whole `wait_ms` if a move's former home stopped](fixed/feed-stalls-at-former-home.md)
 - [A node that was paused during a deletion refused a later call with `conflict`](fixed/fence-refuses-call-after-creation.md)
 - [A distant poller with `omit_empty` and a small `limit` fell behind without bound](fixed/filtered-poll-never-catches-up.md)
+- [Distant pollers with `omit_empty` stop the read-ahead of other databases](fixed/filtered-polls-stop-read-ahead.md)
 - [At `maxPendingCallCount`, one failed call makes a TypeScript client refuse a healthy database's calls](fixed/final-error-marks-database-stalled.md)
 - [The finalization made creations skip incarnations for a loss from before the upgrade](fixed/finalization-applies-earlier-catalog-loss.md)
 - [`cluster finalize` made a node delete the lost commits that it had kept after an override on `3fea47d4`](fixed/finalization-deletes-lost-commits.md)
@@ -675,6 +674,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Another token's idle streams excluded a token's commits](fixed/second-token-streams-refuse-commits.md)
 - [On workerd, the recipe `SettingsCache` kept returning a stale value](fixed/settings-cache-stale-in-edge-runtime.md)
 - [A shard that had lost all its disks could not be given up](fixed/shard-without-replica-cannot-be-given-up.md)
+- [Filtered polls of an idle distant feed with a short `wait_ms` can take 10 s, and get 503](fixed/short-polls-starve-at-end-confirmation.md)
 - [During a region's outage, a short stall blocks a healthy database's large calls in TypeScript](fixed/short-stall-waits-behind-region-outage.md)
 - [A silent first node added 30 s to each request of a `cluster` command](fixed/silent-first-node-delays-commands.md)
 - [With `fetch`, calls failed after a balancer had lost its idle connections](fixed/silent-pool-stalls-bun-and-workerd.md)

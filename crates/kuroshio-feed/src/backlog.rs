@@ -8,19 +8,24 @@
 //! The position at which such a page starts is unknown, so it repeats the last event of its predecessor, which proves its history.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
-use kuroshio_admission::Reservation;
-use kuroshio_proto::limits::{FEED_PAGE_BYTES, RESERVED_FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
-use kuroshio_proto::{ChangesRequest, FeedFilter, FeedPosition, RequestError, Unknown, UnknownReason};
+use kuroshio_admission::{Reservation, ShareTable, compute_free_bytes, compute_holder_bytes};
+use kuroshio_proto::limits::{FEED_PAGE_BYTES, RESERVED_FEED_PAGE_BYTES};
+use kuroshio_proto::{
+    ChangesRequest, DatabaseId, FeedFilter, FeedPosition, RequestError, Unknown, UnknownReason,
+};
 use parking_lot::Mutex;
 
 use crate::event::{PageBuilder, confirms_position};
+use crate::key_index::KeyIndex;
 use crate::{EventPage, FeedHub, FeedId, PAGE_EVENT_COUNT, SharedEvent};
 
 const RETENTION: Duration = Duration::from_secs(1);
@@ -32,11 +37,13 @@ const READ_AHEAD_PAGE_COUNT: usize = 5;
 const MAX_RETENTION_PERCENT: usize = 40;
 const MAX_FETCH_PERCENT: usize = 50;
 /// The most fetches of one limit class for a feed, which every read scans, and for all local or all distant feeds.
+/// Databases and tokens share the latter as they share memory.
 const MAX_FEED_FETCH_COUNT: usize = 64;
 const MAX_NODE_FETCH_COUNT: usize = 1024;
-/// The part of those counts up to which pages are read ahead.
+/// The part of a feed's count up to which pages are read ahead.
 const MAX_READ_AHEAD_PERCENT: usize = 50;
-const LIMIT_CLASS_COUNT: usize = PAGE_EVENT_COUNT.ilog10() as usize + 1;
+/// The events that a reader tests one by one before it uses the index of a page.
+const UNINDEXED_EVENT_COUNT: usize = 256;
 
 /// Returns the order of magnitude of `limit`. Each has its own number of fetches, so that small pages exclude no large one.
 fn get_limit_class(limit: u32) -> usize {
@@ -53,6 +60,9 @@ struct BacklogPage {
     /// The size with the encodings that readers add. `reservation` covers those from the first read of a page that was read ahead.
     memory_bytes: usize,
     reservation: Mutex<Reservation>,
+    /// Whether a reader that selects few keys has tested the events. The next one builds `key_index`.
+    was_scanned: AtomicBool,
+    key_index: OnceLock<KeyIndex>,
 }
 
 impl BacklogPage {
@@ -78,6 +88,28 @@ impl BacklogPage {
         limit.saturating_mul(ratio.next_power_of_two() as u32)
     }
 
+    /// Passes the events that follow `after` to `builder`, which has `filter`. Returns whether all of them fit.
+    fn copy_events(&self, after: FeedPosition, filter: &FeedFilter, builder: &mut PageBuilder) -> bool {
+        let events = self.get_events_after(after);
+        // A reader that selects many events has filled its page before the index could help.
+        let (first_events, events) = events.split_at(events.len().min(UNINDEXED_EVENT_COUNT));
+        if !builder.append_events(first_events.iter().cloned()) {
+            return false;
+        }
+        if events.is_empty() || !filter.is_selective() || !self.was_scanned.swap(true, Relaxed) {
+            return builder.append_events(events.iter().cloned());
+        }
+        let key_index = self.key_index.get_or_init(|| KeyIndex::new(&self.events));
+        let candidates = key_index.find_candidates(&self.events, filter, self.events.len() - events.len());
+        // The omitted event before each candidate, and the last event, supply the position at which the page ends.
+        let mut indexes =
+            Vec::from_iter(candidates.iter().flat_map(|&index| [index.saturating_sub(1), index]));
+        indexes.push(self.events.len() - 1);
+        indexes.retain(|&index| index >= self.events.len() - events.len());
+        indexes.dedup();
+        builder.append_events(indexes.into_iter().map(|index| self.events[index].clone()))
+    }
+
     /// Returns the events that follow `after`. There are none if the page lacks that position.
     fn get_events_after(&self, after: FeedPosition) -> &[Arc<SharedEvent>] {
         let known_count = after.sequence.checked_sub(self.start.sequence);
@@ -100,6 +132,9 @@ enum FetchKind {
     },
 }
 
+/// Whether the feed is distant, and the class of the reader's limit.
+type FetchPool = (bool, usize);
+
 #[derive(Clone)]
 struct Fetch {
     id: u64,
@@ -107,7 +142,9 @@ struct Fetch {
     limit: u32,
     /// The `limit` of the read that started the fetch. A page that is read ahead may request fewer events, because of their size.
     reader_limit: u32,
-    is_distant: bool,
+    pool: FetchPool,
+    /// The token of the read that started the fetch.
+    holder: Option<u64>,
     result: Shared<oneshot::Receiver<PageResult>>,
 }
 
@@ -149,8 +186,10 @@ impl Fetch {
 pub(crate) struct Backlog {
     fetches: HashMap<FeedId, Vec<Fetch>, FixedState>,
     fetch_count: u64,
-    /// The number of `fetches` by `is_distant`, and by the class of their `reader_limit`.
-    class_counts: [[usize; LIMIT_CLASS_COUNT]; 2],
+    /// The numbers of `fetches`.
+    pool_counts: ShareTable<FetchPool>,
+    database_counts: ShareTable<(FetchPool, DatabaseId)>,
+    token_counts: ShareTable<(FetchPool, Option<u64>)>,
 }
 
 impl Backlog {
@@ -161,20 +200,31 @@ impl Backlog {
     fn remove_fetches(&mut self, feed: FeedId, is_removed: impl Fn(&Fetch) -> bool) {
         let Some(fetches) = self.fetches.get_mut(&feed) else { return };
         for fetch in fetches.extract_if(.., |fetch| is_removed(fetch)) {
-            self.class_counts[usize::from(fetch.is_distant)][get_limit_class(fetch.reader_limit)] -= 1;
+            self.pool_counts.release_bytes(fetch.pool, 1);
+            self.database_counts.release_bytes((fetch.pool, feed.route.database), 1);
+            self.token_counts.release_bytes((fetch.pool, fetch.holder), 1);
         }
         if fetches.is_empty() {
             self.fetches.remove(&feed);
         }
     }
 
-    /// Returns the number of further fetches for readers with `limit` that fit in `percent` of the maximum counts.
-    fn count_free_fetches(&self, feed: FeedId, is_distant: bool, limit: u32, percent: usize) -> usize {
-        let class = get_limit_class(limit);
-        let fetches = self.iter_fetches(feed).filter(|fetch| get_limit_class(fetch.reader_limit) == class);
-        let free_count = (MAX_FEED_FETCH_COUNT * percent / 100).saturating_sub(fetches.count());
-        let node_count = self.class_counts[usize::from(is_distant)][class];
-        free_count.min((MAX_NODE_FETCH_COUNT * percent / 100).saturating_sub(node_count))
+    /// Returns the number of further fetches of the token `holder` that fit in `pool`, and in `percent` of the count of `feed`.
+    fn count_free_fetches(
+        &self,
+        holder: Option<u64>,
+        feed: FeedId,
+        pool: FetchPool,
+        percent: usize,
+    ) -> usize {
+        let feed_count = self.iter_fetches(feed).filter(|fetch| fetch.pool == pool).count();
+        let holder_count = compute_holder_bytes(
+            self.database_counts.get_bytes((pool, feed.route.database)),
+            self.token_counts.get_bytes((pool, holder)),
+        );
+        let free_count =
+            compute_free_bytes(MAX_NODE_FETCH_COUNT, self.pool_counts.get_bytes(pool), holder_count);
+        free_count.min((MAX_FEED_FETCH_COUNT * percent / 100).saturating_sub(feed_count))
     }
 
     /// Returns the longest page that has the event at `after` and ends before the feed, so that its reader is catching up.
@@ -188,9 +238,10 @@ impl Backlog {
 
 impl FeedHub {
     /// Like [`crate::FeedReader::copy_page`], for a position outside the window. Also returns whether the page ends at a recent end
-    /// of the feed, which may be from before this call.
+    /// of the feed, which may be from before this call. The fetches that it starts count toward the token `holder`.
     pub async fn read_backlog(
         self: &Arc<Self>,
+        holder: Option<u64>,
         feed: FeedId,
         after: FeedPosition,
         filter: &FeedFilter,
@@ -202,21 +253,25 @@ impl FeedHub {
             (page.estimate_scan_limit(filter, limit), Some(page.estimate_stride()))
         });
         if stride.is_some() {
-            self.read_ahead(feed, after, scan_limit);
+            self.read_ahead(holder, feed, after, scan_limit);
         }
         // Events of unknown size count as small, because a few needless reservations stop all read-ahead.
         let (scan_limit, stride) = (scan_limit.min(PAGE_EVENT_COUNT), stride.unwrap_or(PAGE_EVENT_COUNT));
-        let page = self.wait_for_backlog_page(feed, after, scan_limit, stride).await?;
+        let page = self.wait_for_backlog_page(holder, feed, after, scan_limit, stride).await?;
         page.reservation.lock().resize_to_bulk(page.memory_bytes)?;
         // An empty page completes the history id of a bare sequence number.
         let start = if page.events.is_empty() { page.start } else { after };
         let mut builder = PageBuilder::new(start, filter, limit, max_bytes);
-        let is_complete = builder.append_events(page.get_events_after(after).iter().cloned());
+        let is_complete = page.copy_events(after, filter, &mut builder);
         Ok((builder.page, is_complete && page.is_last))
     }
 
     fn is_distant(&self, feed: FeedId) -> bool {
         feed.route.shard.get_region() != self.node.get_region()
+    }
+
+    fn get_pool(&self, feed: FeedId, limit: u32) -> FetchPool {
+        (self.is_distant(feed), get_limit_class(limit))
     }
 
     /// Returns the number of pages of all backlogs that are retained or in flight.
@@ -226,18 +281,23 @@ impl FeedHub {
 
     /// Fetches the pages of up to `limit` events that follow `after` in a feed of another region, as far as the budget
     /// permits. Returns whether [`Self::read_backlog`] will find the first.
-    pub fn read_ahead(self: &Arc<Self>, feed: FeedId, after: FeedPosition, limit: u32) -> bool {
-        let is_distant = self.is_distant(feed);
-        if !is_distant {
+    pub fn read_ahead(
+        self: &Arc<Self>,
+        holder: Option<u64>,
+        feed: FeedId,
+        after: FeedPosition,
+        limit: u32,
+    ) -> bool {
+        if !self.is_distant(feed) {
             return false;
         }
         let count_free_pages = |backlog: &Backlog| {
             let max_bytes = self.memory.pages.get_max_bytes() / 100 * MAX_RETENTION_PERCENT;
             let free_bytes = max_bytes.saturating_sub(self.memory.pages.get_reserved_bytes());
             (free_bytes / RESERVED_FEED_PAGE_BYTES).min(backlog.count_free_fetches(
+                holder,
                 feed,
-                is_distant,
-                limit,
+                self.get_pool(feed, limit),
                 MAX_READ_AHEAD_PERCENT,
             ))
         };
@@ -265,7 +325,7 @@ impl FeedHub {
                         ((end - 1).into(), limit.min(stride) + 1)
                     };
                     let kind = FetchKind::ReadAhead { reader_limit: limit };
-                    self.start_fetch(&mut backlog, feed, start, page_limit, stride, kind)
+                    self.start_fetch(&mut backlog, (holder, feed), start, page_limit, stride, kind)
                 }
             };
             match fetch.get_page() {
@@ -281,6 +341,7 @@ impl FeedHub {
     /// Returns a page that starts at `after`, or has an event that follows it.
     async fn wait_for_backlog_page(
         self: &Arc<Self>,
+        holder: Option<u64>,
         feed: FeedId,
         after: FeedPosition,
         limit: u32,
@@ -298,12 +359,21 @@ impl FeedHub {
                 let usable = usable.filter(|fetch| fetch.may_continue(after) && fetch.satisfies_limit(limit));
                 match usable.min_by_key(|fetch| fetch.id).cloned() {
                     Some(fetch) => fetch,
-                    None if backlog.count_free_fetches(feed, self.is_distant(feed), limit, 100) == 0 => {
+                    None if backlog.count_free_fetches(holder, feed, self.get_pool(feed, limit), 100)
+                        == 0 =>
+                    {
                         let message =
                             format!("the node has the maximum number of feed pages for limit {limit}");
                         return Err(Unknown::new(UnknownReason::Overloaded, message).into());
                     }
-                    None => self.start_fetch(&mut backlog, feed, after, limit, stride, FetchKind::Awaited),
+                    None => self.start_fetch(
+                        &mut backlog,
+                        (holder, feed),
+                        after,
+                        limit,
+                        stride,
+                        FetchKind::Awaited,
+                    ),
                 }
             };
             // The node has stopped the task of the fetch.
@@ -321,7 +391,7 @@ impl FeedHub {
     fn start_fetch(
         self: &Arc<Self>,
         backlog: &mut Backlog,
-        feed: FeedId,
+        (holder, feed): (Option<u64>, FeedId),
         start: FeedPosition,
         limit: u32,
         stride: u32,
@@ -331,11 +401,11 @@ impl FeedHub {
             FetchKind::Awaited => (false, limit),
             FetchKind::ReadAhead { reader_limit } => (true, reader_limit),
         };
-        let is_probably_large = limit as usize * FEED_PAGE_BYTES > stride as usize * SMALL_RESULT_BYTES;
+        let expected_bytes = limit as usize * (FEED_PAGE_BYTES / 4 * 3) / stride.max(1) as usize;
         backlog.fetch_count += 1;
         let (hub, id, (sender, receiver)) = (self.clone(), backlog.fetch_count, oneshot::channel());
         let run_fetch = async move {
-            let result = hub.fetch_backlog_page(feed, start, limit, is_read_ahead, is_probably_large).await;
+            let result = hub.fetch_backlog_page(feed, start, limit, is_read_ahead, expected_bytes).await;
             let is_retained = result.as_ref().is_ok_and(|page| !page.events.is_empty())
                 && (is_read_ahead || hub.is_page_budget_within(MAX_RETENTION_PERCENT));
             if sender.send(result).is_ok() && is_retained {
@@ -344,10 +414,12 @@ impl FeedHub {
             hub.backlog.lock().remove_fetches(feed, |fetch| fetch.id == id);
         };
         self.host.spawn_task(run_fetch.boxed());
-        let is_distant = self.is_distant(feed);
-        let fetch = Fetch { id, start, limit, reader_limit, is_distant, result: receiver.shared() };
+        let pool = self.get_pool(feed, reader_limit);
+        let fetch = Fetch { id, start, limit, reader_limit, pool, holder, result: receiver.shared() };
         backlog.fetches.entry(feed).or_default().push(fetch.clone());
-        backlog.class_counts[usize::from(is_distant)][get_limit_class(reader_limit)] += 1;
+        backlog.pool_counts.add_bytes(pool, 1);
+        backlog.database_counts.add_bytes((pool, feed.route.database), 1);
+        backlog.token_counts.add_bytes((pool, holder), 1);
         fetch
     }
 
@@ -357,7 +429,7 @@ impl FeedHub {
         start: FeedPosition,
         limit: u32,
         is_read_ahead: bool,
-        is_probably_large: bool,
+        expected_bytes: usize,
     ) -> PageResult {
         if !self.is_page_budget_within(MAX_FETCH_PERCENT) {
             let message = format!("feed pages use more than {MAX_FETCH_PERCENT}% of their memory budget");
@@ -365,7 +437,7 @@ impl FeedHub {
         }
         let prefers_follower = self.find_feed(feed).is_some_and(|reader| reader.is_busy());
         let request = ChangesRequest { limit, prefers_follower, ..ChangesRequest::default() };
-        let page = self.poll_shard(feed, request.with_position(start), is_probably_large).await?;
+        let page = self.poll_shard(feed, request.with_position(start), expected_bytes).await?;
         let start = if page.events.is_empty() { page.position } else { start };
         let events: Vec<_> = page.events.into_iter().map(SharedEvent::new).collect();
         let size_bytes: usize = events.iter().map(|event| event.get_size_bytes()).sum();
@@ -380,6 +452,8 @@ impl FeedHub {
             size_bytes,
             memory_bytes,
             reservation: Mutex::new(reservation),
+            was_scanned: AtomicBool::new(false),
+            key_index: OnceLock::new(),
         }))
     }
 

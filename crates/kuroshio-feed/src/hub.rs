@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::FeedReader;
 use crate::backlog::Backlog;
 use crate::message::Header;
+use crate::reader::EndConfirmations;
 use crate::task::run_feed;
 use crate::window::EventWindow;
 
@@ -108,10 +109,7 @@ pub(crate) struct SharedFeed {
     pub has_new_reader: AtomicBool,
     /// Whether a read replica, here or below a child, has waited for events since the task last looked.
     pub has_urgent_reader: AtomicBool,
-    /// The start time and the result of the latest request of [`FeedReader::confirm_end`].
-    pub confirmed_end: Mutex<Option<(u64, FeedPosition)>>,
-    /// Held during such a request.
-    pub confirmation_lock: futures::lock::Mutex<()>,
+    pub end_confirmations: Mutex<EndConfirmations>,
     /// Bounded by [`FeedConfig::max_unacknowledged_bytes`], because only the task acknowledges.
     inbox: mpsc::UnboundedSender<(NodeId, Header, Bytes)>,
 }
@@ -197,8 +195,7 @@ impl FeedHub {
             is_busy: AtomicBool::new(false),
             has_new_reader: AtomicBool::new(true),
             has_urgent_reader: AtomicBool::new(false),
-            confirmed_end: Default::default(),
-            confirmation_lock: Default::default(),
+            end_confirmations: Default::default(),
             inbox,
         });
         self.host.spawn_task(run_feed(self.clone(), feed.clone(), messages, reservation).boxed());

@@ -13,6 +13,7 @@ mod backlog;
 mod downstream;
 mod event;
 mod hub;
+mod key_index;
 mod message;
 mod reader;
 mod shard_poll;

@@ -4,7 +4,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::future::{self, Either};
+use futures::FutureExt;
+use futures::future::{self, BoxFuture, Either, Shared, WeakShared};
 use kuroshio_proto::limits::FEED_PAGE_BYTES;
 use kuroshio_proto::{FeedFilter, FeedPosition, RequestError};
 
@@ -140,7 +141,7 @@ impl FeedReader {
                     Some(page) => page,
                     None => {
                         self.hub
-                            .read_backlog(self.feed.id, after, &filter, PAGE_EVENT_COUNT, usize::MAX)
+                            .read_backlog(None, self.feed.id, after, &filter, PAGE_EVENT_COUNT, usize::MAX)
                             .await?
                             .0
                     }
@@ -159,21 +160,66 @@ impl FeedReader {
     pub async fn confirm_end(
         &self,
         min_time_us: u64,
-        fetch_end: impl Future<Output = Result<FeedPosition, RequestError>>,
+        fetch_end: impl Future<Output = Result<FeedPosition, RequestError>> + Send + 'static,
     ) -> Result<FeedPosition, RequestError> {
-        let find_confirmation =
-            || self.feed.confirmed_end.lock().filter(|&(start_us, _)| start_us > min_time_us);
-        // The lock is not FIFO, so a wait for it can last for many requests.
-        if let Some((_, position)) = find_confirmation() {
-            return Ok(position);
+        let (mut fetch_end, mut has_waited) = (Some(fetch_end), false);
+        loop {
+            let (start_us, request) = {
+                let mut state = self.feed.end_confirmations.lock();
+                if let Some((_, position)) = state.confirmed.filter(|&(start_us, _)| start_us > min_time_us) {
+                    return Ok(position);
+                }
+                state.join_request(self.hub.read_clock_us(), &mut fetch_end)
+            };
+            // Any waiter polls the request, so one whose client does not read delays no other.
+            let result = request.await;
+            self.feed.end_confirmations.lock().record_result(start_us, &result);
+            // A request that follows an awaited one has started after this call.
+            if std::mem::replace(&mut has_waited, true) || start_us > min_time_us || fetch_end.is_none() {
+                return match (result, fetch_end) {
+                    // A final error may concern only the token of the other reader.
+                    (Err(RequestError::Unknown(cause)), Some(fetch_end)) if !cause.reason.is_retryable() => {
+                        fetch_end.await
+                    }
+                    (result, _) => result,
+                };
+            }
         }
-        let _guard = self.feed.confirmation_lock.lock().await;
-        if let Some((_, position)) = find_confirmation() {
-            return Ok(position);
+    }
+}
+
+type EndRequest = BoxFuture<'static, Result<FeedPosition, RequestError>>;
+
+/// The requests of [`FeedReader::confirm_end`] for one feed, each with its start time.
+#[derive(Default)]
+pub(crate) struct EndConfirmations {
+    confirmed: Option<(u64, FeedPosition)>,
+    /// It ends with its last waiter.
+    running: Option<(u64, WeakShared<EndRequest>)>,
+}
+
+impl EndConfirmations {
+    /// Returns the running request, or else starts `fetch_end`.
+    fn join_request(
+        &mut self,
+        now_us: u64,
+        fetch_end: &mut Option<impl Future<Output = Result<FeedPosition, RequestError>> + Send + 'static>,
+    ) -> (u64, Shared<EndRequest>) {
+        let running =
+            self.running.as_ref().and_then(|(start_us, request)| Some((*start_us, request.upgrade()?)));
+        running.filter(|(_, request)| request.peek().is_none()).unwrap_or_else(|| {
+            let request =
+                fetch_end.take().expect("a reader returns the result of its own request").boxed().shared();
+            self.running = request.downgrade().map(|request| (now_us, request));
+            (now_us, request)
+        })
+    }
+
+    fn record_result(&mut self, start_us: u64, result: &Result<FeedPosition, RequestError>) {
+        if let Ok(position) = result
+            && self.confirmed.is_none_or(|(confirmed_us, _)| confirmed_us <= start_us)
+        {
+            self.confirmed = Some((start_us, *position));
         }
-        let start_us = self.hub.read_clock_us();
-        let position = fetch_end.await?;
-        *self.feed.confirmed_end.lock() = Some((start_us, position));
-        Ok(position)
     }
 }

@@ -14,31 +14,34 @@ pub const PAGE_EVENT_COUNT: u32 = 10_000;
 const RESERVED_WAIT_MS: u32 = 100;
 
 impl FeedHub {
-    /// Performs `request` on the incarnation of `feed`. If the page `is_probably_large`, an early reservation saves a round trip.
+    /// Performs `request` on the incarnation of `feed`. If `expected_bytes` is not small, an early reservation saves a round trip.
     pub(crate) async fn poll_shard(
         &self,
         feed: FeedId,
         mut request: ChangesRequest,
-        is_probably_large: bool,
+        expected_bytes: usize,
     ) -> Result<ChangesResponse, RequestError> {
         let max_revision = Some(Incarnation::from_revision(feed.revision).get_max_revision());
         let route = FencedRoute { route: feed.route, max_revision, authentication: None };
         let mut reservation = self.memory.pages.create_reservation(Some(feed.route.database.0));
-        let mut is_reserved =
-            is_probably_large && reservation.resize_to_bulk(RESERVED_FEED_PAGE_BYTES).is_ok();
-        (request.min_revision, request.max_result_bytes) = (feed.revision, Some(SMALL_RESULT_BYTES));
+        let mut max_bytes = (2 * expected_bytes).min(RESERVED_FEED_PAGE_BYTES);
+        if expected_bytes <= SMALL_RESULT_BYTES / 4 * 3 || reservation.resize_to_bulk(max_bytes).is_err() {
+            max_bytes = SMALL_RESULT_BYTES;
+        }
+        request.min_revision = feed.revision;
         request.includes_purges = true;
         loop {
-            if is_reserved {
-                (request.wait_ms, request.max_result_bytes) = (request.wait_ms.min(RESERVED_WAIT_MS), None);
+            request.max_result_bytes = (max_bytes < RESERVED_FEED_PAGE_BYTES).then_some(max_bytes);
+            if max_bytes > SMALL_RESULT_BYTES {
+                request.wait_ms = request.wait_ms.min(RESERVED_WAIT_MS);
             }
             let operation = Operation::Changes(request.clone());
             let (reason, message) =
                 match self.cluster.call_operation(route, &operation, self.config.request_timeout).await? {
                     Response::Changes(page) => return Ok(page),
-                    Response::ResultTooLarge { .. } if !is_reserved => {
+                    Response::ResultTooLarge { .. } if max_bytes < RESERVED_FEED_PAGE_BYTES => {
                         reservation.resize_to_bulk(RESERVED_FEED_PAGE_BYTES)?;
-                        is_reserved = true;
+                        max_bytes = RESERVED_FEED_PAGE_BYTES;
                         continue;
                     }
                     Response::Superseded { .. } => {

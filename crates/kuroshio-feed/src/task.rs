@@ -9,6 +9,7 @@ use futures::channel::mpsc::UnboundedReceiver;
 use futures::future::{BoxFuture, Fuse, FusedFuture};
 use futures::{FutureExt, StreamExt, select_biased};
 use kuroshio_admission::Reservation;
+use kuroshio_proto::limits::FEED_PAGE_BYTES;
 use kuroshio_proto::{ChangesResponse, FeedPosition, NodeId, RequestError};
 
 use crate::downstream::Downstream;
@@ -84,7 +85,8 @@ async fn follow_sources(
             let request = upstream.start_poll(now_us, reader);
             let start = request.get_position().expect("a window has an end");
             let (hub, id, is_large) = (hub.clone(), feed.id, upstream.has_large_pages);
-            *poll = async move { (start, hub.poll_shard(id, request, is_large).await) }.boxed().fuse();
+            let expected_bytes = if is_large { FEED_PAGE_BYTES } else { 0 };
+            *poll = async move { (start, hub.poll_shard(id, request, expected_bytes).await) }.boxed().fuse();
         }
         if audit.is_terminated()
             && let Some(future) = upstream.start_audit(reader)

@@ -174,7 +174,7 @@ impl Upstream {
         let (hub, id) = (reader.hub.clone(), reader.feed.id);
         Some(async move {
             hub.cluster.sleep_for(AUDIT_INTERVAL).await;
-            let end = hub.poll_shard(id, ChangesRequest::default(), false).await.ok()?.position;
+            let end = hub.poll_shard(id, ChangesRequest::default(), 0).await.ok()?.position;
             hub.cluster.sleep_for(MAX_RELAY_DELAY).await;
             Some(end)
         })

@@ -90,6 +90,11 @@ impl FeedFilter {
         self.0.as_ref().is_none_or(|selection| selection.selects_all_keys)
     }
 
+    /// Returns whether only the events with certain keys are delivered.
+    pub fn is_selective(&self) -> bool {
+        self.omits_empty_events() && !self.selects_all_keys()
+    }
+
     /// Returns whether a change of `key` is selected.
     pub fn selects_key(&self, key: &[u8]) -> bool {
         let prefixes = self.get_prefixes();

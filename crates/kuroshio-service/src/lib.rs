@@ -15,6 +15,7 @@ mod decoded_size;
 mod decoding_limiter;
 mod escapes;
 pub mod exchange;
+mod feed_share;
 mod limits;
 mod message_parts;
 mod outcome;
@@ -55,6 +56,7 @@ pub use self::decoded_size::{measure_bundle_excess, measure_commit_excess};
 use self::decoding_limiter::DecodingLimiter;
 pub use self::decoding_limiter::StreamLimiter;
 pub use self::escapes::{check_escape_bytes, reserve_escapes};
+use self::feed_share::FeedShare;
 pub use self::limits::{GatewayLimits, GatewayMemory};
 pub use self::message_parts::{MessageParts, exceeds_page, take_large_entries};
 pub use self::page_stream::PageStream;
@@ -88,6 +90,7 @@ pub struct Service {
     token_hasher: RandomState,
     decoding_limiter: DecodingLimiter,
     feeds: Arc<FeedHub>,
+    feed_share: FeedShare,
 }
 
 impl Service {
@@ -113,6 +116,7 @@ impl Service {
             token_hasher: RandomState::new(),
             decoding_limiter: DecodingLimiter::new(),
             feeds,
+            feed_share: FeedShare::default(),
         }
     }
 

@@ -4,6 +4,7 @@
 //! fails, the shard gives the exact answer. All sources deliver consecutive events from the subscriber's own position, so switching between them neither
 //! skips nor repeats one. The token is authenticated again before each page is delivered.
 
+use std::hash::BuildHasher;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -156,7 +157,7 @@ impl Service {
         Ok(Some(reservation))
     }
 
-    /// Returns the `result` of a fetch under a token lease, which may have expired during the wait for an event.
+    /// Returns the `result` of a fetch in its turn, and under a token lease, which may have expired during the waits.
     async fn release_page(
         &self,
         session: &Session,
@@ -164,6 +165,11 @@ impl Service {
         result: Result<FeedPage, RequestError>,
     ) -> Result<FeedPage, RequestError> {
         let (page, authentication) = (result?, Some(session.authentication));
+        if !page.events.is_empty() {
+            self.feed_share
+                .wait_for_turn(self.token_hasher.hash_one(name), session.holder, page.get_size_bytes())
+                .await;
+        }
         if !page.events.is_empty() && !self.catalog.has_token_lease(authentication) {
             let shard = self.catalog.get_cached_database(name).map(|record| record.route.shard);
             self.catalog.acquire_token_lease(authentication, shard).await?;
@@ -220,11 +226,11 @@ impl Service {
         };
         let mut subscription = start_stream(session, after);
         let result = loop {
-            if let Some(result) = self.run_until_move(name, pin!(subscription.fetch_page(0))).await {
+            if let Some(result) = self.run_until_move(name, pin!(subscription.read_first_page())).await {
                 break result;
             }
         };
-        let page = subscription.deliver_page(result.map(|(page, _)| page)).await?;
+        let page = subscription.deliver_page(result).await?;
         Ok((page, subscription.into()))
     }
 }
@@ -323,7 +329,7 @@ impl Subscription {
         database: AuthorizedDatabase,
         min_time_us: u64,
     ) -> Result<FeedPosition, RequestError> {
-        let service = &self.service;
+        let service = self.service.clone();
         let fetch_end = async move {
             let request = ChangesRequest { limit: 1, ..ChangesRequest::default() };
             Ok(service
@@ -331,6 +337,7 @@ impl Subscription {
                 .await?
                 .position)
         };
+        let service = &self.service;
         timeout(service.request_timeout, tail.confirm_end(min_time_us, fetch_end)).await.map_err(|_| {
             let message =
                 format!("no leader confirmed the end of the feed within {:?}", service.request_timeout);
@@ -413,6 +420,17 @@ impl Subscription {
         }
     }
 
+    /// Returns the first page of a stream without waiting for an event. Selective streams that resume together share it.
+    async fn read_first_page(&mut self) -> Result<FeedPage, RequestError> {
+        if self.filter.is_selective() {
+            let feed = get_feed_id(&self.resolve_feed().await?);
+            if let Some((page, _)) = Box::pin(self.read_backlog(feed, false)).await? {
+                return Ok(page);
+            }
+        }
+        Ok(self.fetch_page(0).await?.0)
+    }
+
     /// Returns the next page from a poll of this subscriber alone.
     async fn wait_at_shard(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
         let mut guard =
@@ -462,16 +480,19 @@ impl Subscription {
         feed: FeedId,
         is_catching_up: bool,
     ) -> Result<Option<(FeedPage, bool)>, RequestError> {
-        let feeds = &self.service.feeds;
-        let has_read_ahead = is_catching_up && feeds.read_ahead(feed, self.after, self.limit);
-        // A slow stream would use little of each shared page.
+        let (feeds, holder) = (&self.service.feeds, self.session.holder);
+        let has_read_ahead = is_catching_up && feeds.read_ahead(holder, feed, self.after, self.limit);
+        // A slow stream would use little of each shared page, unless it selects little of it.
         if self.pager.is_some()
             && !has_read_ahead
+            && !self.filter.is_selective()
             && !feeds.find_feed(feed).is_some_and(|tail| tail.is_busy())
         {
             return Ok(None);
         }
-        match feeds.read_backlog(feed, self.after, &self.filter, self.limit, self.compute_page_bytes()).await
+        match feeds
+            .read_backlog(holder, feed, self.after, &self.filter, self.limit, self.compute_page_bytes())
+            .await
         {
             Ok((page, is_last)) if self.is_shared_page_usable(feed, &page) => {
                 Ok(Some((self.reserve_page(page).await?, is_last)))

@@ -5,5 +5,5 @@
 - **Cause.** A page of a local feed stays for a second, so a fast poller holds all 64 fetches of its feed. Eight of them reached half of the node's count, at which read-ahead stops.
 - **Fix.** Local and distant feeds have separate counts. The distant poller now catches up in those 10 s.
 - **Cost.** A node can have twice as many fetches. The count per feed, which bounds the scan of each poll, and the memory budget are unchanged.
-- **Remainder.** [Distant pollers can still take the whole count](../open/distant-pollers-exhaust-fetch-count.md).
+- **Remainder.** [Distant pollers can still take the whole count](distant-pollers-exhaust-fetch-count.md).
 - **Test.** `fetches_of_local_feeds_do_not_exhaust_the_count_of_distant_feeds` in the simulator's `feed_relays.rs`, which fails without the fix.

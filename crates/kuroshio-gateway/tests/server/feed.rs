@@ -546,3 +546,53 @@ async fn stream_reads_ahead_only_in_a_feed_of_another_region() {
         assert_eq!(read_ahead_count > 0, home_region == "east", "read_ahead_count is {read_ahead_count}");
     }
 }
+
+#[tokio::test]
+async fn selective_streams_that_resume_together_share_their_pages() {
+    const STREAM_COUNT: u64 = 50;
+    const EVENT_COUNT: u64 = 1000;
+    let gateway = TestGateway::start().await;
+    for sequence in 1..=EVENT_COUNT {
+        gateway.set_key(json!(["player", sequence % STREAM_COUNT, sequence % 3]), "x").await;
+    }
+    let read_stream = async |player: u64| {
+        // One half selects a prefix, and the other its keys.
+        let filter = match player % 2 {
+            0 => format!(r#"prefixes=[["player",{player}]]"#),
+            _ => format!("keys={}", json!([0, 1, 2].map(|slot| json!(["player", player, slot])))),
+        };
+        let query = format!("after=0&omit_empty=true&{filter}");
+        let mut stream = EventStream::open(request_changes(&gateway, &query)).await;
+        for sequence in (1..=EVENT_COUNT).filter(|sequence| sequence % STREAM_COUNT == player) {
+            stream.read_event(sequence).await;
+        }
+    };
+    join_all((0..STREAM_COUNT).map(read_stream)).await;
+    let is_backlog_poll =
+        |operation: &Operation| matches!(operation, Operation::Changes(request) if request.after == Some(0));
+    let poll_count = gateway.cluster.count_operations(is_backlog_poll) as u64;
+    assert!(poll_count < STREAM_COUNT / 2, "poll_count is {poll_count}");
+}
+
+#[tokio::test]
+async fn selective_polls_of_a_shared_page_skip_no_event_at_their_limit() {
+    let gateway = TestGateway::start().await;
+    let selected_sequences = [300, 301, 700, 701, 702, 999];
+    for sequence in 1..=1000 {
+        gateway.set_key(json!(["player", u8::from(selected_sequences.contains(&sequence))]), "x").await;
+    }
+    for limit in [1000, 1000, 1, 2, 4] {
+        // This poll makes the node retain one page of all events.
+        fetch_json(request_changes(&gateway, "after=0&wait_ms=1000&limit=10000")).await;
+        let (mut after, mut sequences) = (0, Vec::new());
+        while after < 999 {
+            let query = format!("after={after}&wait_ms=1000&limit={limit}&{FILTER_QUERY}");
+            let (_, page) = fetch_json(request_changes(&gateway, &query)).await;
+            sequences.extend(
+                page["events"].as_array().unwrap().iter().map(|event| event["sequence"].as_u64().unwrap()),
+            );
+            after = page["next_after"].as_u64().unwrap();
+        }
+        assert_eq!(sequences, selected_sequences, "limit is {limit}");
+    }
+}

@@ -145,8 +145,9 @@ fn node_reads_from_a_follower_only_while_it_measures_a_busy_feed() {
         }
         pause_node_for(&mut scenario, A, 50 * MILLISECOND);
         let (hub, start_us) = (hub.clone(), scenario.simulation.get_time_us());
-        let read =
-            async move { hub.read_backlog(feed, 0.into(), &FeedFilter::default(), 3, usize::MAX).await };
+        let read = async move {
+            hub.read_backlog(None, feed, 0.into(), &FeedFilter::default(), 3, usize::MAX).await
+        };
         assert_eq!(scenario.simulation.block_on(read).unwrap().0.events.len(), 3);
         let duration = Duration::from_micros(scenario.simulation.get_time_us() - start_us);
         assert_eq!(

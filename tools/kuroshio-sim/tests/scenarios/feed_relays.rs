@@ -7,7 +7,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
-use kuroshio_feed::{FeedHub, FeedId, FeedMetrics};
+use futures::channel::oneshot;
+use futures::future::BoxFuture;
+use kuroshio_feed::{FeedHub, FeedId, FeedMetrics, FeedReader};
 use kuroshio_proto::*;
 use kuroshio_sim::{LinkFault, Simulation, SimulationConfig, Subscriber};
 
@@ -270,7 +272,8 @@ fn distant_backlog_has_several_pages_in_flight() {
     let sequences = simulation.block_on(async move {
         let (mut after, mut sequences) = (FeedPosition::from(0), Vec::new());
         while after.sequence < EVENT_COUNT {
-            let (page, _) = hub.read_backlog(feed, after, &FeedFilter::default(), 1000, 1).await.unwrap();
+            let (page, _) =
+                hub.read_backlog(None, feed, after, &FeedFilter::default(), 1000, 1).await.unwrap();
             sequences.extend(page.events.iter().map(|shared| shared.event.versionstamp.sequence));
             after = page.position;
         }
@@ -300,7 +303,8 @@ fn distant_poller_with_a_small_limit_waits_for_no_large_page() {
     let (feed, mut after) = (FeedId { route: client.get_route(), revision: 1 }, FeedPosition::from(0));
     for _ in 0..20 {
         let (hub, start_us) = (hub.clone(), simulation.get_time_us());
-        let read = async move { hub.read_backlog(feed, after, &FeedFilter::default(), 2, usize::MAX).await };
+        let read =
+            async move { hub.read_backlog(None, feed, after, &FeedFilter::default(), 2, usize::MAX).await };
         after = simulation.block_on(read).unwrap().0.position;
         let duration_ms = (simulation.get_time_us() - start_us) / 1000;
         assert!(duration_ms < RTT_MS + 200, "the poll up to {after:?} took {duration_ms} ms");
@@ -324,7 +328,7 @@ fn distant_poller_with_a_small_limit_gets_several_pages_per_round_trip() {
         let mut after = FeedPosition::from(0);
         for _ in 0..POLL_COUNT {
             after = hub
-                .read_backlog(feed, after, &FeedFilter::default(), 5, usize::MAX)
+                .read_backlog(None, feed, after, &FeedFilter::default(), 5, usize::MAX)
                 .await
                 .unwrap()
                 .0
@@ -361,7 +365,8 @@ fn distant_poller_with_a_small_limit_does_not_truncate_the_pages_of_another() {
                 let mut pages = Vec::new();
                 for _ in 0..poll_count {
                     let filter = FeedFilter::default();
-                    let (page, _) = hub.read_backlog(feed, after, &filter, limit, usize::MAX).await.unwrap();
+                    let (page, _) =
+                        hub.read_backlog(None, feed, after, &filter, limit, usize::MAX).await.unwrap();
                     pages.push(after.sequence + 1..=page.position.sequence);
                     assert_eq!(page.events.len() as u64, page.position.sequence - after.sequence);
                     after = page.position;
@@ -393,13 +398,15 @@ fn small_pages_in_flight_do_not_exhaust_the_budget_for_read_ahead() {
     let feed = FeedId { route: client.get_route(), revision: 1 };
     let poller_hub = hub.clone();
     simulation.block_on(async move {
-        let (page, _) =
-            poller_hub.read_backlog(feed, 0.into(), &FeedFilter::default(), 2, usize::MAX).await.unwrap();
-        assert!(poller_hub.read_ahead(feed, page.position, 2));
+        let (page, _) = poller_hub
+            .read_backlog(None, feed, 0.into(), &FeedFilter::default(), 2, usize::MAX)
+            .await
+            .unwrap();
+        assert!(poller_hub.read_ahead(None, feed, page.position, 2));
     });
     simulation.run_for(Duration::from_millis(1));
     // No page covers this position, so it needs a free page of the budget.
-    assert!(simulation.block_on(async move { hub.read_ahead(feed, 200.into(), 100) }));
+    assert!(simulation.block_on(async move { hub.read_ahead(None, feed, 200.into(), 100) }));
     scenario.finish();
 }
 
@@ -425,7 +432,7 @@ fn pollers_of_one_backlog_have_a_bounded_number_of_pages_and_exclude_no_larger_l
         let poll_backlog = async |index: u64| {
             let mut after = FeedPosition::from(index * POLL_COUNT);
             for _ in 0..POLL_COUNT {
-                let result = hub.read_backlog(feed, after, &filter, 1, usize::MAX).await;
+                let result = hub.read_backlog(None, feed, after, &filter, 1, usize::MAX).await;
                 let page_count = hub.count_backlog_pages();
                 assert!(page_count <= 64, "page_count is {page_count}, expected at most 64");
                 // After an error, a gateway polls the shard for this subscriber.
@@ -435,7 +442,7 @@ fn pollers_of_one_backlog_have_a_bounded_number_of_pages_and_exclude_no_larger_l
             }
         };
         futures::future::join_all((0..POLLER_COUNT).map(poll_backlog)).await;
-        assert!(hub.read_ahead(feed, 0.into(), 100));
+        assert!(hub.read_ahead(None, feed, 0.into(), 100));
     });
     scenario.finish();
 }
@@ -445,14 +452,15 @@ fn pollers_of_many_backlogs_have_a_bounded_number_of_pages() {
     let (mut scenario, hub, feed) = start_distant_backlog(1);
     let read_page = |revision| {
         let (hub, feed) = (hub.clone(), FeedId { revision, ..feed });
-        async move { hub.read_backlog(feed, 0.into(), &FeedFilter::default(), 1, usize::MAX).await }
+        async move { hub.read_backlog(None, feed, 0.into(), &FeedFilter::default(), 1, usize::MAX).await }
     };
     let reads = Vec::from_iter((1..=1500).map(read_page));
     // Each read is canceled after it has started its fetch.
     scenario
         .simulation
         .block_on(async { drop(Vec::from_iter(reads.into_iter().map(FutureExt::now_or_never))) });
-    assert_eq!(hub.count_backlog_pages(), 1024);
+    // One database gets two thirds of 1,024.
+    assert_eq!(hub.count_backlog_pages(), 683);
     scenario.simulation.wait_until("every fetch has ended", |_| hub.count_backlog_pages() == 0);
     assert_eq!(scenario.simulation.block_on(read_page(1)).unwrap().0.events.len(), 1);
     scenario.finish();
@@ -467,14 +475,14 @@ fn awaited_small_pages_do_not_exhaust_the_budget_for_read_ahead() {
             let filter = FeedFilter::default();
             assert!(
                 poller_hub
-                    .read_backlog(feed, sequence.into(), &filter, 10, usize::MAX)
+                    .read_backlog(None, feed, sequence.into(), &filter, 10, usize::MAX)
                     .now_or_never()
                     .is_none()
             );
         }
     });
     scenario.simulation.run_for(Duration::from_millis(1));
-    assert!(scenario.simulation.block_on(async move { hub.read_ahead(feed, 200.into(), 100) }));
+    assert!(scenario.simulation.block_on(async move { hub.read_ahead(None, feed, 200.into(), 100) }));
     scenario.finish();
 }
 
@@ -492,7 +500,8 @@ fn omitted_events_do_not_count_toward_the_limit_of_a_distant_poller() {
             let filter = FeedFilter::new(vec![key!["mail"]], Vec::new(), true);
             let (mut after, mut sequences) = (FeedPosition::from(0), Vec::new());
             while after.sequence < EVENT_COUNT {
-                let (page, _) = hub.read_backlog(feed, after, &filter, limit, usize::MAX).await.unwrap();
+                let (page, _) =
+                    hub.read_backlog(None, feed, after, &filter, limit, usize::MAX).await.unwrap();
                 assert!(page.events.len() <= limit as usize);
                 sequences.extend(page.events.iter().map(|shared| shared.event.versionstamp.sequence));
                 after = page.position;
@@ -512,12 +521,18 @@ fn omitted_events_do_not_count_toward_the_limit_of_a_distant_poller() {
     }
 }
 
-/// Starts `fetch_count` fetches with `limit` 10, each for another revision of `feed`. They continue without their readers.
-fn start_fetches(hub: &Arc<FeedHub>, feed: FeedId, fetch_count: u64) {
-    for revision in 2..2 + fetch_count {
-        let (feed, filter) = (FeedId { revision, ..feed }, FeedFilter::default());
-        assert!(hub.read_backlog(feed, 0.into(), &filter, 10, usize::MAX).now_or_never().is_none());
-    }
+/// Starts fetches with `limit` 10 until one is refused, each for the next feed of `feeds`. They continue without their readers.
+fn exhaust_fetches(hub: &Arc<FeedHub>, feeds: impl Iterator<Item = FeedId>) {
+    let filter = FeedFilter::default();
+    let is_started = |&feed: &FeedId| {
+        hub.read_backlog(None, feed, 0.into(), &filter, 10, usize::MAX).now_or_never().is_none()
+    };
+    let fetch_count = feeds.take(2000).take_while(is_started).count();
+    assert!((512..1024).contains(&fetch_count), "fetch_count is {fetch_count}");
+}
+
+fn iter_revisions(feed: FeedId) -> impl Iterator<Item = FeedId> {
+    (2..).map(move |revision| FeedId { revision, ..feed })
 }
 
 #[test]
@@ -536,32 +551,37 @@ fn fetches_of_local_feeds_do_not_exhaust_the_count_of_distant_feeds() {
     let reader_hub = hub.clone();
     scenario.simulation.block_on(async move {
         let filter = FeedFilter::default();
-        let read_page = |feed| reader_hub.read_backlog(feed, 0.into(), &filter, 50, usize::MAX);
-        start_fetches(&reader_hub, local_feed, 1024);
+        let read_page = |feed| reader_hub.read_backlog(None, feed, 0.into(), &filter, 50, usize::MAX);
+        exhaust_fetches(&reader_hub, iter_revisions(local_feed));
         assert!(matches!(read_page(local_feed).now_or_never(), Some(Err(_))));
-        assert!(reader_hub.read_ahead(feed, 0.into(), 50));
+        assert!(reader_hub.read_ahead(None, feed, 0.into(), 50));
         assert_eq!(read_page(feed).await.unwrap().0.events.len(), 1);
     });
     scenario.simulation.wait_until("every fetch has ended", |_| hub.count_backlog_pages() == 0);
-    scenario.simulation.block_on(async move { start_fetches(&hub, local_feed, 1) });
+    scenario.simulation.block_on(async move { exhaust_fetches(&hub, iter_revisions(local_feed)) });
     scenario.finish();
 }
 
-/// See `journal/bugs/open/distant-pollers-exhaust-fetch-count.md`.
 #[test]
-#[should_panic(expected = "read_ahead started no fetch")]
-fn fetches_of_one_distant_database_do_not_stop_the_read_ahead_of_another() {
-    let (mut scenario, hub, feed) = start_distant_backlog(1);
-    let database = DatabaseId(feed.route.database.0 + 1);
-    scenario.simulation.block_on(async move {
-        start_fetches(&hub, FeedId { route: Route { database, ..feed.route }, ..feed }, 512);
-        assert!(hub.read_ahead(feed, 0.into(), 50), "read_ahead started no fetch");
-    });
+fn fetches_of_one_distant_database_or_token_do_not_stop_the_read_ahead_of_another() {
+    for has_many_databases in [false, true] {
+        let (mut scenario, hub, feed) = start_distant_backlog(1);
+        scenario.simulation.block_on(async move {
+            let build_feed = |other: FeedId| {
+                let offset = if has_many_databases { other.revision } else { 1 };
+                FeedId {
+                    route: Route { database: DatabaseId(feed.route.database.0 + offset), ..feed.route },
+                    ..other
+                }
+            };
+            exhaust_fetches(&hub, iter_revisions(feed).map(build_feed));
+            let holder = has_many_databases.then_some(7);
+            assert!(hub.read_ahead(holder, feed, 0.into(), 50), "read_ahead started no fetch");
+        });
+    }
 }
 
-/// See `journal/bugs/open/filtered-polls-stop-read-ahead.md`.
 #[test]
-#[should_panic(expected = "read_ahead started no fetch")]
 fn filtered_pages_of_small_events_do_not_exhaust_the_budget_for_read_ahead() {
     let (mut scenario, hub, feed) = start_distant_backlog(0);
     for sequence in 1..=200 {
@@ -571,20 +591,28 @@ fn filtered_pages_of_small_events_do_not_exhaust_the_budget_for_read_ahead() {
     let poller_hub = hub.clone();
     scenario.simulation.block_on(async move {
         let filter = FeedFilter::new(vec![key!["mail"]], Vec::new(), true);
-        let (page, _) = poller_hub.read_backlog(feed, 0.into(), &filter, 128, usize::MAX).await.unwrap();
-        let read = poller_hub.read_backlog(feed, page.position, &filter, 10, usize::MAX);
+        let (page, _) =
+            poller_hub.read_backlog(None, feed, 0.into(), &filter, 128, usize::MAX).await.unwrap();
+        let read = poller_hub.read_backlog(None, feed, page.position, &filter, 10, usize::MAX);
         assert!(read.now_or_never().is_none());
     });
     scenario.simulation.run_for(Duration::from_millis(1));
     scenario.simulation.block_on(async move {
-        assert!(hub.read_ahead(feed, 0.into(), 10_000), "read_ahead started no fetch");
+        assert!(hub.read_ahead(None, feed, 0.into(), 10_000), "read_ahead started no fetch");
     });
 }
 
-/// Returns `end` at its second poll.
-async fn fetch_end_after_one_poll(end: FeedPosition) -> Result<FeedPosition, RequestError> {
-    futures::pending!();
-    Ok(end)
+type EndResult = Result<FeedPosition, RequestError>;
+
+/// Polls a new confirmation once. If that starts its own request, the sender answers it.
+fn start_confirmation(
+    reader: &FeedReader,
+    min_time_us: u64,
+) -> (oneshot::Sender<EndResult>, BoxFuture<'_, EndResult>) {
+    let (sender, receiver) = oneshot::channel();
+    let mut future = reader.confirm_end(min_time_us, receiver.map(Result::unwrap)).boxed();
+    assert_eq!((&mut future).now_or_never(), None);
+    (sender, future)
 }
 
 #[test]
@@ -596,34 +624,48 @@ fn confirmed_end_is_returned_while_a_later_confirmation_runs() {
             reader.confirm_end(min_time_us, futures::future::ok(sequence.into())).now_or_never()
         };
         assert_eq!(confirm_end(start_us, 1), Some(Ok(1.into())));
-        let mut running = Box::pin(reader.confirm_end(start_us, fetch_end_after_one_poll(2.into())));
-        assert_eq!((&mut running).now_or_never(), None);
+        let (sender, running) = start_confirmation(&reader, start_us);
         assert_eq!(confirm_end(start_us - 1, 3), Some(Ok(1.into())));
         // The stored confirmation did not start after `start_us`.
         assert_eq!(confirm_end(start_us, 3), None);
+        sender.send(Ok(2.into())).unwrap();
         assert_eq!(running.now_or_never(), Some(Ok(2.into())));
     });
     scenario.finish();
 }
 
-/// See `journal/bugs/open/short-polls-starve-at-end-confirmation.md`.
 #[test]
-#[should_panic(expected = "the waiter has no result after 5 confirmations")]
 fn later_confirmations_do_not_overtake_a_waiter() {
     let (mut scenario, hub, feed) = start_distant_backlog(1);
     scenario.simulation.block_on(async move {
-        let reader = hub.follow_feed(feed, 0.into());
-        let start_confirmation = |min_time_us| {
-            let mut future = Box::pin(reader.confirm_end(min_time_us, fetch_end_after_one_poll(1.into())));
-            assert_eq!((&mut future).now_or_never(), None);
-            future
-        };
-        let (mut running, mut waiter) = (start_confirmation(u64::MAX), start_confirmation(0));
-        let has_result = (0..5).any(|_| {
-            _ = (&mut running).now_or_never();
-            running = start_confirmation(u64::MAX);
-            (&mut waiter).now_or_never().is_some()
-        });
-        assert!(has_result, "the waiter has no result after 5 confirmations");
+        let (reader, start_us) = (hub.follow_feed(feed, 0.into()), hub.read_clock_us());
+        let (first_sender, first) = start_confirmation(&reader, start_us);
+        let (_waiter_sender, mut waiter) = start_confirmation(&reader, start_us);
+        first_sender.send(Ok(1.into())).unwrap();
+        assert_eq!(first.now_or_never(), Some(Ok(1.into())));
+        // Its reader is never polled again, like a stream whose client does not read.
+        let (later_sender, _later) = start_confirmation(&reader, start_us);
+        assert_eq!((&mut waiter).now_or_never(), None, "the first request did not start after the waiter");
+        later_sender.send(Ok(2.into())).unwrap();
+        assert_eq!(waiter.now_or_never(), Some(Ok(2.into())));
     });
+}
+
+#[test]
+fn waiters_share_a_retryable_error_of_a_confirmation_but_no_final_one() {
+    for reason in [UnknownReason::Unavailable, UnknownReason::Unauthenticated] {
+        let (mut scenario, hub, feed) = start_distant_backlog(1);
+        scenario.simulation.block_on(async move {
+            let reader = hub.follow_feed(feed, 0.into());
+            let (first_sender, _first) = start_confirmation(&reader, 0);
+            let (waiter_sender, waiter) = start_confirmation(&reader, 0);
+            let error = RequestError::from(Unknown::new(reason, "refused"));
+            first_sender.send(Err(error.clone())).unwrap();
+            waiter_sender.send(Ok(1.into())).unwrap();
+            assert_eq!(
+                waiter.now_or_never(),
+                Some(if reason.is_retryable() { Err(error) } else { Ok(1.into()) })
+            );
+        });
+    }
 }

@@ -6,6 +6,7 @@
 - **Cause.** The filter raises the limit of the fetch to 320 or more. From a limit of 313, a fetch reserves 5 MiB for its round trip whatever the size of the events, and four or five of them fill the budget for read-ahead.
   By the code, unfiltered pollers with such a `limit` do the same.
 - **Failed attempt.** A prediction from the uncapped result of `estimate_stride` still fails the test. It uses the size of an event in the gateway's memory, which for small events is several times that in the shard's result.
-- **Not built.** A prediction from the size in the shard's result would let hundreds of pages be in flight without a reservation. On arrival they could exceed the share of read-ahead, and take the memory of streams and relays.
+- **At first not built.** A prediction from the size in the shard's result would let hundreds of pages be in flight without a reservation. On arrival they could exceed the share of read-ahead, and take the memory of streams and relays.
   A fix must reserve the predicted size of each page, instead of nothing or 5 MiB.
-- **Test.** `filtered_pages_of_small_events_do_not_exhaust_the_budget_for_read_ahead` in the simulator's `feed_relays.rs` is expected to fail.
+- **Fix.** A fetch reserves twice its predicted size, and limits the result to that. The rates were not measured again.
+- **Test.** `filtered_pages_of_small_events_do_not_exhaust_the_budget_for_read_ahead` in the simulator's `feed_relays.rs`.
