@@ -973,6 +973,7 @@ components:
         key: {$ref: "#/components/schemas/Key"}
         value: {$ref: "#/components/schemas/Value"}
         ttl_ms: {$ref: "#/components/schemas/TtlMs"}
+        expires_at_ms: {type: integer, format: int64, minimum: 0, description: "A Unix time, in place of ttl_ms."}
         if: {$ref: "#/components/schemas/Expression"}
         compute: {$ref: "#/components/schemas/ComputedFields"}
     DeleteMutation:
@@ -1024,6 +1025,7 @@ components:
       properties:
         op: {type: string, enum: [push]}
         prefix: {$ref: "#/components/schemas/Key"}
+        delay_ms: {type: integer, format: int64, minimum: 0, description: "Only a claim takes the entry, once this time has passed."}
         value: {$ref: "#/components/schemas/Value"}
         ttl_ms: {$ref: "#/components/schemas/TtlMs"}
         if: {$ref: "#/components/schemas/Expression"}
@@ -1183,7 +1185,12 @@ components:
           enum: [check_failed, cancelled, type_mismatch, overflow, out_of_bounds, too_few_entries, quota_exceeded,
                  result_too_large, key_exists, patch_failed, expression_failed]
         expression: {type: string, description: "With expression_failed, its path, such as mutations[0].if."}
-        error: {type: string, enum: [wrong_type, no_such_field, overflow, division_by_zero, too_large, invalid_operand]}
+        patch_index: {type: integer, format: int64, description: "With patch_failed, the index of the failed operation."}
+        error:
+          type: string
+          description: The cause of expression_failed or patch_failed.
+          enum: [wrong_type, no_such_field, overflow, division_by_zero, too_large, invalid_operand,
+                 missing_key, missing_path, test_failed, out_of_bounds, not_a_number]
         mutation_index: {type: integer, format: int64}
         read: {$ref: "#/components/schemas/ReadReply"}
         read_error: {$ref: "#/components/schemas/Error"}

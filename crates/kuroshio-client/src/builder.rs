@@ -21,7 +21,7 @@ impl From<BundleBuilder> for Bundle {
     }
 }
 
-fn round_up_to_ms(duration: Duration) -> u64 {
+pub(crate) fn round_up_to_ms(duration: Duration) -> u64 {
     duration.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX)
 }
 
@@ -92,6 +92,15 @@ impl BundleBuilder {
         self.append_mutation(Mutation::Set { key, value: value.into(), expiry: Some(convert_to_expiry(ttl)) })
     }
 
+    /// Sets `key`, which becomes absent at the Unix time `expires_at_ms`.
+    pub fn set_value_with_deadline(self, key: Key, value: impl Into<Value>, expires_at_ms: u64) -> Self {
+        self.append_mutation(Mutation::Set {
+            key,
+            value: value.into(),
+            expiry: Some(Expiry::AtMs(expires_at_ms)),
+        })
+    }
+
     /// Removes `key` if it exists.
     pub fn delete_key(self, key: Key) -> Self {
         self.append_mutation(Mutation::Delete { key })
@@ -125,6 +134,11 @@ impl BundleBuilder {
     /// Appends `value` to the queue under `prefix`. The result is its key.
     pub fn push_value(self, prefix: Key, value: impl Into<Value>) -> Self {
         self.append_mutation(Mutation::Push { prefix, value: value.into(), expiry: None })
+    }
+
+    /// Like [`Self::push_value`], but only a claim takes the entry, once `delay` has passed. Deleting its key cancels it.
+    pub fn push_delayed_value(self, prefix: Key, value: impl Into<Value>, delay: Duration) -> Self {
+        self.append_mutation(Mutation::for_push(prefix, value.into(), None, round_up_to_ms(delay)))
     }
 
     /// Changes the JSON value of `key`, and keeps its expiry. A missing key or a failed operation rejects the bundle.

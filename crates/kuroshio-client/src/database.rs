@@ -342,6 +342,7 @@ fn validate_text_values(bundle: &Bundle) -> Result<(), InvalidRequest> {
     for (index, mutation) in bundle.mutations.iter().enumerate() {
         if let Mutation::Set { value, .. }
         | Mutation::Push { value, .. }
+        | Mutation::DelayedPush { value, .. }
         | Mutation::SetVersionstamped { value, .. } = mutation.get_template()
         {
             validate_text("mutations", index, value)?;

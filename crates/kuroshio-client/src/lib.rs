@@ -34,6 +34,7 @@ mod connection;
 mod copy_allowance;
 mod database;
 mod dispatcher;
+mod due_entries;
 mod feed_affinity;
 mod feed_groups;
 mod health;
@@ -61,9 +62,9 @@ pub use kuroshio_proto::{
     ComputedField, Consistency, CounterOperation, DatabaseSettings, Entry, Expiry, ExpressionError,
     ExpressionFailure, ExpressionLocation, FailedCheck, FeedEvent, FeedFilter, FeedPosition, HistoryId,
     InvalidRequest, JsonText, Key, KeyPart, KeyRange, Member, Mutation, MutationResult, Outcome, PatchAction,
-    PatchOperation, RangeRead, RangeResult, RangeToken, RankRead, RankResult, RankSelector, ReadRequest,
-    ReadResponse, Rejection, RejectionReason, RequestError, RequestId, ScoreMode, Standing, Unknown,
-    UnknownReason, Value, Versionstamp, key, limits,
+    PatchError, PatchFailure, PatchOperation, RangeRead, RangeResult, RangeToken, RankRead, RankResult,
+    RankSelector, ReadRequest, ReadResponse, Rejection, RejectionReason, RequestError, RequestId, ScoreMode,
+    Standing, Unknown, UnknownReason, Value, Versionstamp, key, limits,
 };
 pub use outcome::{CommitOutcome, NotCommitted};
 pub use plaintext::is_remote_plaintext_url;

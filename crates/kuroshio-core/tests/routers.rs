@@ -75,6 +75,7 @@ fn only_tenant_commits_and_reads_are_recorded_with_their_status() {
         reason: RejectionReason::QuotaExceeded,
         failed_checks: Vec::new(),
         mutation_index: None,
+        patch_failure: None,
     }));
     let refusal = ShardReply::from_result(&Err(Unknown::new(UnknownReason::Unavailable, "").into()));
     let tenant = DatabaseId::FIRST_TENANT;

@@ -121,6 +121,10 @@ impl From<Mutation> for v1::Mutation {
                 operation: Some(operation.into()),
             }),
             Mutation::Push { prefix, value, expiry } => Kind::Push(build_write(prefix, value, expiry)),
+            Mutation::DelayedPush { prefix, value, expiry, delay_ms } => Kind::DelayedPush(v1::DelayedPush {
+                write: Some(build_write(prefix, value, expiry)),
+                delay_ms,
+            }),
             Mutation::Patch { key, operations } => {
                 Kind::Patch(v1::Patch { key: key.0, operations: convert_list(operations) })
             }
@@ -183,6 +187,10 @@ impl TryFrom<mutation::Kind> for Mutation {
             Kind::Push(write) => {
                 let (prefix, value, expiry) = parse_write(write)?;
                 Self::Push { prefix, value, expiry }
+            }
+            Kind::DelayedPush(push) => {
+                let (prefix, value, expiry) = parse_write(require_field(push.write, "write")?)?;
+                Self::for_push(prefix, value, expiry, push.delay_ms)
             }
             Kind::Patch(patch) => Self::Patch {
                 key: Key(patch.key),

@@ -71,7 +71,13 @@ fn parse_computed_field(computed: v1::ComputedField) -> Result<(ComputedField, E
 /// Gives the operand that `field` replaces the value 0, if the client has left it unset.
 fn add_placeholder(kind: &mut Kind, field: ComputedField) {
     match (kind, field) {
-        (Kind::Set(write) | Kind::Push(write) | Kind::SetVersionstamped(write), _) if field.is_value() => {
+        (
+            Kind::Set(write)
+            | Kind::Push(write)
+            | Kind::DelayedPush(v1::DelayedPush { write: Some(write), .. })
+            | Kind::SetVersionstamped(write),
+            _,
+        ) if field.is_value() => {
             write.value.get_or_insert_with(|| Value::Int(0).into());
         }
         (Kind::Patch(patch), ComputedField::PatchOperand(index)) => {

@@ -2,7 +2,7 @@
 
 use kuroshio_proto::{
     Commit, Entry, ExpressionError, ExpressionFailure, FailedCheck, InvalidRequest, Key, MutationResult,
-    Outcome, OutcomeReply, Rejection, RejectionReason, RequestError, Versionstamp,
+    Outcome, OutcomeReply, PatchError, PatchFailure, Rejection, RejectionReason, RequestError, Versionstamp,
 };
 
 use crate::v1::{self, mutation_result::Kind, outcome::Status};
@@ -32,6 +32,10 @@ convert_enumeration!(ExpressionError {
     InvalidOperand,
 });
 
+convert_enumeration! {
+    PatchError { MissingKey, MissingPath, TestFailed, OutOfBounds, NotANumber, }
+}
+
 impl From<Rejection> for v1::NotCommitted {
     fn from(rejection: Rejection) -> Self {
         let mut message = Self {
@@ -43,6 +47,10 @@ impl From<Rejection> for v1::NotCommitted {
         if let RejectionReason::ExpressionFailed(ExpressionFailure { location, error }) = rejection.reason {
             message.expression = location.to_string();
             message.set_expression_error(error.into());
+        }
+        if let Some(PatchFailure { patch_index, error }) = rejection.patch_failure {
+            message.patch_index = patch_index;
+            message.set_patch_error(error.into());
         }
         message
     }
@@ -112,6 +120,8 @@ impl TryFrom<v1::Outcome> for Outcome {
                 time_ms: outcome.time_ms,
                 reason: parse_reason(&rejection)?,
                 mutation_index: rejection.mutation_index,
+                patch_failure: (rejection.patch_error().convert_to_model())
+                    .map(|error| PatchFailure { patch_index: rejection.patch_index, error }),
                 failed_checks: parse_list(rejection.failed_checks, "failed_checks", |check| {
                     Ok(FailedCheck {
                         index: check.index,

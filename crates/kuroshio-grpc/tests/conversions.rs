@@ -126,7 +126,14 @@ fn every_result_round_trips() {
         FailedCheck { index: 3, entry: None, is_erased: true },
     ];
     let reason = RejectionReason::OutOfBounds;
-    let rejection = Rejection { sequence: 8, time_ms: 9, reason, mutation_index: Some(0), failed_checks };
+    let rejection = Rejection {
+        sequence: 8,
+        time_ms: 9,
+        reason,
+        mutation_index: Some(0),
+        patch_failure: None,
+        failed_checks,
+    };
     let range = RangeResult {
         entries: vec![entry.clone()],
         count: 1,

@@ -149,6 +149,8 @@ fn parse_template(object: &Object, fields: &mut ComputedFields) -> Result<Mutati
             "score",
             "mode",
             "lease_ms",
+            "delay_ms",
+            "expires_at_ms",
         ])?;
         Err(error)
     })?;
@@ -158,9 +160,14 @@ fn parse_template(object: &Object, fields: &mut ComputedFields) -> Result<Mutati
     };
     match &*operation_name.parse_string()? {
         "set" => {
-            object.check_field_names(&["op", "key", "value", "ttl_ms"])?;
-            let key = object.parse_required("key")?;
-            Ok(Mutation::Set { key, value: object.parse_required("value")?, expiry: parse_expiry()? })
+            object.check_field_names(&["op", "key", "value", "ttl_ms", "expires_at_ms"])?;
+            let (key, value) = (object.parse_required("key")?, object.parse_required("value")?);
+            let (ttl, deadline) =
+                (parse_expiry()?, object.parse_optional("expires_at_ms")?.map(Expiry::AtMs));
+            if ttl.is_some() && deadline.is_some() {
+                return Err(object.get_field("expires_at_ms")?.describe_mismatch("no value beside ttl_ms"));
+            }
+            Ok(Mutation::Set { key, value, expiry: ttl.or(deadline) })
         }
         "delete" => {
             object.check_field_names(&["op", "key"])?;
@@ -193,9 +200,14 @@ fn parse_template(object: &Object, fields: &mut ComputedFields) -> Result<Mutati
             build_counter(build_operation(object.parse_required("amount")?))
         }
         "push" => {
-            object.check_field_names(&["op", "prefix", "value", "ttl_ms"])?;
-            let prefix = object.parse_required("prefix")?;
-            Ok(Mutation::Push { prefix, value: object.parse_required("value")?, expiry: parse_expiry()? })
+            object.check_field_names(&["op", "prefix", "value", "ttl_ms", "delay_ms"])?;
+            let (prefix, value) = (object.parse_required("prefix")?, object.parse_required("value")?);
+            Ok(Mutation::for_push(
+                prefix,
+                value,
+                parse_expiry()?,
+                object.parse_optional("delay_ms")?.unwrap_or(0),
+            ))
         }
         "patch" => {
             object.check_field_names(&["op", "key", "patch"])?;

@@ -55,6 +55,10 @@ fn write_outcome_fields(outcome: &Outcome, object: &mut ObjectWriter) {
                 reason => object.add_serialized_field("reason", &reason),
             }
             object.add_optional_field("mutation_index", &rejection.mutation_index);
+            if let Some(failure) = rejection.patch_failure {
+                object.add_field("patch_index", &failure.patch_index);
+                object.add_serialized_field("error", &failure.error);
+            }
             object.add_field("failed_checks", &rejection.failed_checks);
         }
     }

@@ -211,6 +211,7 @@ fn outcomes_have_the_documented_fields() {
         time_ms: 5,
         reason: RejectionReason::CheckFailed,
         mutation_index: None,
+        patch_failure: None,
         failed_checks: vec![FailedCheck { index: 0, entry, is_erased: false }],
     };
     assert_eq!(

@@ -20,7 +20,7 @@ use kuroshio_proto::limits::{
 };
 use kuroshio_proto::{
     Bundle, Check, Commit, Entry, Expiry, ExpressionLocation, FailedCheck, Key, KeyRange, LoweredBundle,
-    Mutation, MutationResult, Outcome, Rejection, RejectionReason, Value, Versionstamp,
+    Mutation, MutationResult, Outcome, PatchFailure, Rejection, RejectionReason, Value, Versionstamp,
 };
 use kuroshio_state::format::lease_key::Leases;
 use kuroshio_state::format::purge::PurgeSet;
@@ -176,8 +176,14 @@ impl Evaluation {
     /// Replaces the outcome with a rejection, and discards the effects.
     pub fn reject_bundle(&mut self, reason: RejectionReason, batch_writes: &mut Vec<RowWrite>) {
         let (sequence, time_ms) = (self.outcome.get_sequence(), self.outcome.get_time_ms());
-        let rejection =
-            Rejection { sequence, time_ms, reason, mutation_index: None, failed_checks: Vec::new() };
+        let rejection = Rejection {
+            sequence,
+            time_ms,
+            reason,
+            mutation_index: None,
+            failed_checks: Vec::new(),
+            patch_failure: None,
+        };
         self.outcome = Outcome::NotCommitted(rejection);
         batch_writes.truncate(batch_writes.len() - std::mem::take(&mut self.write_count));
         (self.size_change_bytes, self.relocation_bytes, self.restored_record) = (0, 0, None);
@@ -198,7 +204,12 @@ impl Work {
     }
 
     /// Visits every access that is known before evaluation.
-    pub fn visit_accesses(&self, versionstamp: Versionstamp, mut visitor: impl FnMut(Access<'_>)) {
+    pub fn visit_accesses(
+        &self,
+        versionstamp: Versionstamp,
+        time: BatchTime,
+        mut visitor: impl FnMut(Access<'_>),
+    ) {
         let bundle = match self {
             Self::Bundle(bundle) => bundle,
             Self::Cancellation => return,
@@ -221,7 +232,7 @@ impl Work {
             });
         }
         for (index, mutation) in bundle.mutations.iter().enumerate() {
-            visit_mutation_accesses(mutation, index, versionstamp, &mut visitor);
+            visit_mutation_accesses(mutation, index, versionstamp, time, &mut visitor);
         }
     }
 
@@ -255,6 +266,7 @@ impl Work {
             patched_bytes: 0,
             failed_checks: Vec::new(),
             mutation_index: None,
+            patch_failure: None,
             replacements: Vec::new(),
         };
         let results = match self {
@@ -291,6 +303,7 @@ impl Work {
                     reason,
                     mutation_index,
                     failed_checks,
+                    patch_failure: transaction.patch_failure,
                 });
                 Ok(Evaluation {
                     outcome,
@@ -307,16 +320,22 @@ impl Work {
     }
 }
 
+/// A delayed entry is one whose lease ends when it is due.
+fn build_delayed_prefix(prefix: &Key, delay_ms: u64, time: BatchTime) -> Key {
+    Leases::new(prefix).build_prefix(time.compute_deadline_ms(Expiry::AfterMs(delay_ms)))
+}
+
 fn access_range(range: KeyRange, row_count: u32, needs_values: bool) -> Access<'static> {
     Access::Range(RangeAccess { range, row_count: row_count as usize, needs_values })
 }
 
-/// Visits the accesses of the mutation with `index` in the bundle that has `versionstamp`.
+/// Visits the accesses of the mutation with `index` in the bundle that has `versionstamp` and `time`.
 #[inline]
 pub(crate) fn visit_mutation_accesses(
     mutation: &Mutation,
     index: usize,
     versionstamp: Versionstamp,
+    time: BatchTime,
     visitor: &mut impl FnMut(Access<'_>),
 ) {
     let mut visit_key = |key: &Key| visitor(Access::Key { key, needs_value: false });
@@ -325,6 +344,13 @@ pub(crate) fn visit_mutation_accesses(
             visit_key(key);
         }
         Mutation::Push { prefix, .. } => visit_key(&build_stamped_key(prefix, versionstamp, Some(index))),
+        Mutation::DelayedPush { prefix, delay_ms, .. } => {
+            visit_key(&build_stamped_key(
+                &build_delayed_prefix(prefix, *delay_ms, time),
+                versionstamp,
+                Some(index),
+            ));
+        }
         Mutation::SetVersionstamped { prefix, .. } => {
             visit_key(&build_stamped_key(prefix, versionstamp, None));
         }
@@ -334,7 +360,7 @@ pub(crate) fn visit_mutation_accesses(
         Mutation::PurgeRange { .. } | Mutation::Erase { .. } | Mutation::Return { .. } => {}
         Mutation::Computed(computed) if needs_prediction(computed) => visitor(Access::ComputedKey),
         Mutation::Computed(computed) => {
-            visit_mutation_accesses(&computed.template, index, versionstamp, visitor)
+            visit_mutation_accesses(&computed.template, index, versionstamp, time, visitor)
         }
         Mutation::Claim { prefix, count, .. } => {
             visitor(access_range(Leases::new(prefix).build_range(0, u64::MAX), *count, true));
@@ -389,6 +415,7 @@ struct Transaction<'a, S> {
     patched_bytes: usize,
     failed_checks: Vec<FailedCheck>,
     mutation_index: Option<u32>,
+    patch_failure: Option<PatchFailure>,
     replacements: Vec<Option<Mutation>>,
 }
 
@@ -549,6 +576,10 @@ impl<S: RowSource> Transaction<'_, S> {
                 }
                 self.write_value(&key, value.clone(), self.compute_deadline_ms(*expiry))?;
                 Ok(MutationResult::Key(key))
+            }
+            Mutation::DelayedPush { prefix, value, expiry, delay_ms } => {
+                let prefix = build_delayed_prefix(prefix, *delay_ms, self.time);
+                self.apply_mutation(index, &Mutation::Push { prefix, value: value.clone(), expiry: *expiry })
             }
             Mutation::Patch { key, operations } => {
                 self.require_unprotected_key(key)?;

@@ -65,14 +65,15 @@ impl Bundle {
         })
     }
 
-    /// Iterates over the expiries of the mutations, and of their leases.
+    /// Iterates over the expiries of the mutations, and of their leases and delays.
     pub fn iter_expiries(&self) -> impl Iterator<Item = Expiry> {
-        self.mutations.iter().filter_map(|mutation| match mutation.get_template() {
+        let list_expiries = |mutation: &Mutation| match mutation.get_template() {
             Mutation::Set { expiry, .. }
             | Mutation::Counter { expiry, .. }
             | Mutation::Push { expiry, .. }
-            | Mutation::SetVersionstamped { expiry, .. } => *expiry,
-            Mutation::Claim { lease_ms, .. } => Some(Expiry::AfterMs(*lease_ms)),
+            | Mutation::SetVersionstamped { expiry, .. } => [*expiry, None],
+            Mutation::DelayedPush { expiry, delay_ms, .. } => [*expiry, Some(Expiry::AfterMs(*delay_ms))],
+            Mutation::Claim { lease_ms, .. } => [Some(Expiry::AfterMs(*lease_ms)), None],
             Mutation::Delete { .. }
             | Mutation::DeleteRange { .. }
             | Mutation::PurgeRange { .. }
@@ -82,8 +83,9 @@ impl Bundle {
             | Mutation::SetScore { .. }
             | Mutation::RemoveScore { .. }
             | Mutation::Computed(_)
-            | Mutation::Return { .. } => None,
-        })
+            | Mutation::Return { .. } => [None, None],
+        };
+        self.mutations.iter().flat_map(list_expiries).flatten()
     }
 }
 
@@ -298,4 +300,25 @@ pub enum Mutation {
         /// The result.
         value: Value,
     },
+    /// Like `Push`, but the key is that of a claimed entry, so only a claim takes it, once `delay_ms` have passed.
+    DelayedPush {
+        /// The queue's prefix.
+        prefix: Key,
+        /// The new value.
+        value: Value,
+        /// The new key's expiry, which does not wait for the delay.
+        expiry: Option<Expiry>,
+        /// At least 1. It starts like a time to live.
+        delay_ms: u64,
+    },
+}
+
+impl Mutation {
+    /// Returns a `DelayedPush`, or a `Push` if `delay_ms` is 0.
+    pub fn for_push(prefix: Key, value: Value, expiry: Option<Expiry>, delay_ms: u64) -> Self {
+        match delay_ms {
+            0 => Self::Push { prefix, value, expiry },
+            _ => Self::DelayedPush { prefix, value, expiry, delay_ms },
+        }
+    }
 }

@@ -204,6 +204,7 @@ impl Mutation {
                 | Self::Counter { key, .. }
                 | Self::Patch { key, .. }
                 | Self::Push { prefix: key, .. }
+                | Self::DelayedPush { prefix: key, .. }
                 | Self::SetVersionstamped { prefix: key, .. }
                 | Self::Pop { prefix: key, .. }
                 | Self::Claim { prefix: key, .. }
@@ -226,6 +227,7 @@ impl Mutation {
                 _,
                 Self::Set { value, .. }
                 | Self::Push { value, .. }
+                | Self::DelayedPush { value, .. }
                 | Self::SetVersionstamped { value, .. }
                 | Self::Return { value },
             ) if field.is_value() => Operand::Value(value),

@@ -102,6 +102,12 @@ impl Mutation {
                 max_result_bytes: MAX_KEY_BYTES + MAX_ELEMENT_BYTES,
                 ..Footprint::from_request(prefix.len() + value.get_size_bytes(), Grows)
             },
+            Self::DelayedPush { prefix, value, .. } => Footprint {
+                max_result_bytes: MAX_KEY_BYTES + MAX_ELEMENT_BYTES,
+                max_growth_bytes: CLAIM_KEY_BYTES,
+                max_feed_bytes: CLAIM_KEY_BYTES,
+                ..Footprint::from_request(prefix.len() + value.get_size_bytes(), Grows)
+            },
             Self::Patch { key, operations } => {
                 let operand_bytes: usize = operations.iter().map(PatchOperation::get_size_bytes).sum();
                 Footprint {

@@ -64,7 +64,8 @@ pub enum MutationResult {
 }
 
 /// The details of a bundle that took a sequence number and had no effect.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+#[serde(from = "(u64, u64, RejectionReason, RejectedMutation, Vec<FailedCheck>)")]
 pub struct Rejection {
     /// The sequence number.
     pub sequence: u64,
@@ -76,6 +77,65 @@ pub struct Rejection {
     pub mutation_index: Option<u32>,
     /// Every failed check, in index order.
     pub failed_checks: Vec<FailedCheck>,
+    /// The details of [`RejectionReason::PatchFailed`]. An outcome from before cluster version 9 lacks them.
+    pub patch_failure: Option<PatchFailure>,
+}
+
+/// The stored form of [`Rejection::mutation_index`] and [`Rejection::patch_failure`]. Its first two variants are encoded
+/// like an `Option`.
+#[derive(Serialize, Deserialize)]
+enum RejectedMutation {
+    None,
+    Index(u32),
+    Patch(u32, PatchFailure),
+}
+
+impl Serialize for Rejection {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mutation = match (self.mutation_index, self.patch_failure) {
+            (None, _) => RejectedMutation::None,
+            (Some(index), None) => RejectedMutation::Index(index),
+            (Some(index), Some(failure)) => RejectedMutation::Patch(index, failure),
+        };
+        (self.sequence, self.time_ms, self.reason, mutation, &self.failed_checks).serialize(serializer)
+    }
+}
+
+impl From<(u64, u64, RejectionReason, RejectedMutation, Vec<FailedCheck>)> for Rejection {
+    fn from(fields: (u64, u64, RejectionReason, RejectedMutation, Vec<FailedCheck>)) -> Self {
+        let (sequence, time_ms, reason, mutation, failed_checks) = fields;
+        let (mutation_index, patch_failure) = match mutation {
+            RejectedMutation::None => (None, None),
+            RejectedMutation::Index(index) => (Some(index), None),
+            RejectedMutation::Patch(index, failure) => (Some(index), Some(failure)),
+        };
+        Self { sequence, time_ms, reason, mutation_index, failed_checks, patch_failure }
+    }
+}
+
+/// The operation at which a patch has failed, and the cause. It holds no stored data.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PatchFailure {
+    /// The index of the operation. It is 0 with [`PatchError::MissingKey`].
+    pub patch_index: u32,
+    /// The cause.
+    pub error: PatchError,
+}
+
+/// The cause of a [`PatchFailure`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PatchError {
+    /// The key is absent.
+    MissingKey,
+    /// The document lacks `path` or `from`, or the parent of an added value. A move into its own source has this cause too.
+    MissingPath,
+    /// A test found another value.
+    TestFailed,
+    /// An increment left its bounds.
+    OutOfBounds,
+    /// An increment found no number, or one with too many digits.
+    NotANumber,
 }
 
 /// The cause of a rejection.

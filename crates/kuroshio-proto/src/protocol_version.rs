@@ -70,6 +70,7 @@ impl ExportedOutcome {
             }
             Outcome::NotCommitted(rejection) => {
                 matches!(rejection.reason, RejectionReason::ExpressionFailed(_))
+                    || rejection.patch_failure.is_some()
             }
         };
         if has_new_form { ProtocolVersion::V9 } else { ProtocolVersion::FIRST }
@@ -109,7 +110,7 @@ impl Mutation {
             | Self::Claim { .. }
             | Self::Erase { .. }
             | Self::PurgeRange { .. } => ProtocolVersion::FIRST,
-            Self::Computed(_) | Self::Return { .. } => ProtocolVersion::V9,
+            Self::Computed(_) | Self::Return { .. } | Self::DelayedPush { .. } => ProtocolVersion::V9,
         }
     }
 }

@@ -147,10 +147,11 @@ fn validate_mutation(mutation: &Mutation) -> SizeResult {
         Mutation::Claim { prefix, count, min_count, lease_ms } => {
             validate_counts(*count, *min_count)?;
             validate_integer("lease_ms", *lease_ms, 1, MAX_TTL_MS)?;
-            if prefix.is_empty() {
-                return Err(InvalidRequest::new("prefix has 0 parts, expected at least 1"));
-            }
-            validate_prefix("prefix", prefix, PUSH_SUFFIX_BYTES + CLAIM_KEY_BYTES)
+            validate_leased_prefix(prefix)
+        }
+        Mutation::DelayedPush { prefix, value, expiry, delay_ms } => {
+            validate_integer("delay_ms", *delay_ms, 1, MAX_TTL_MS)?;
+            Ok(validate_leased_prefix(prefix)? + validate_write(value, expiry)?)
         }
         Mutation::Pop { prefix, count, min_count, into } => {
             validate_counts(*count, *min_count)?;
@@ -158,6 +159,13 @@ fn validate_mutation(mutation: &Mutation) -> SizeResult {
             Ok(validate_prefix("prefix", prefix, 0)? + into_bytes)
         }
     }
+}
+
+fn validate_leased_prefix(prefix: &Key) -> SizeResult {
+    if prefix.is_empty() {
+        return Err(InvalidRequest::new("prefix has 0 parts, expected at least 1"));
+    }
+    validate_prefix("prefix", prefix, PUSH_SUFFIX_BYTES + CLAIM_KEY_BYTES)
 }
 
 fn validate_counts(count: u32, min_count: u32) -> Result<(), InvalidRequest> {

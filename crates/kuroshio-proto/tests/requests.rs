@@ -65,3 +65,25 @@ fn hash_of_an_encoded_request_equals_that_of_its_bundle() {
         assert_eq!(Operation::decode_request(&encoding), Ok(expected));
     }
 }
+
+#[test]
+fn rejection_without_patch_details_keeps_its_encoding() {
+    let (reason, failed_checks) = (RejectionReason::PatchFailed, Vec::<FailedCheck>::new());
+    let failure = PatchFailure { patch_index: 300, error: PatchError::TestFailed };
+    for (mutation_index, patch_failure) in [(None, None), (Some(200), None), (Some(200), Some(failure))] {
+        let rejection = Rejection {
+            sequence: 1,
+            time_ms: 2,
+            reason,
+            mutation_index,
+            failed_checks: Vec::new(),
+            patch_failure,
+        };
+        let encoding = codec::encode(&rejection);
+        assert_eq!(
+            encoding == codec::encode(&(1u64, 2u64, reason, mutation_index, &failed_checks)),
+            patch_failure.is_none()
+        );
+        assert_eq!(codec::decode::<Rejection>(&encoding).unwrap(), rejection);
+    }
+}

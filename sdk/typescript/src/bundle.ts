@@ -43,6 +43,16 @@ export interface TtlOptions {
   ttlMs?: number;
 }
 
+export interface SetOptions extends TtlOptions {
+  /** In place of `ttlMs`, the Unix time at which the key becomes absent. */
+  expiresAtMs?: number;
+}
+
+export interface PushOptions extends TtlOptions {
+  /** Only a claim takes the entry, once this time has passed. Deleting its key cancels it. `ttlMs` does not wait for it. */
+  delayMs?: number;
+}
+
 export interface AddOptions extends TtlOptions {
   min?: Integer;
   max?: Integer;
@@ -111,6 +121,8 @@ export interface BundleElement {
 const CONDITION_FIELDS = { if: parseExpression };
 const COMPUTE_FIELDS = { ...CONDITION_FIELDS, keySuffix: parseExpression };
 const WRITE_FIELDS = { ttlMs: parsePositive, ...COMPUTE_FIELDS };
+const SET_FIELDS = { expiresAtMs: parseUnsigned, ...WRITE_FIELDS };
+const PUSH_FIELDS = { delayMs: parseUnsigned, ...WRITE_FIELDS };
 const ADD_FIELDS = { min: parseSigned, max: parseSigned, clamp: parseBoolean, ...WRITE_FIELDS };
 const UNUSED_ENTRY_FIELDS = { value: () => undefined, expiresAtMs: () => undefined };
 const SCORE_FIELDS = { mode: createEnumParser<ScoreMode>("set", "max", "min", "add"), ...COMPUTE_FIELDS };
@@ -174,7 +186,7 @@ export class BundleBuilder<Results extends MutationResult<Value>[] = []> {
   /** @internal */
   readonly mutations: BundleElement[] = [];
   /** @internal */
-  allowsExpressions = true;
+  isTransaction = false;
   #scope?: Scope;
 
   constructor() {
@@ -276,12 +288,20 @@ export class BundleBuilder<Results extends MutationResult<Value>[] = []> {
   setValue<If extends Condition = undefined>(
     key: Key,
     value: Value | ComputedValue,
-    options?: TtlOptions & ComputeOptions<If>,
+    options?: SetOptions & ComputeOptions<If>,
   ): Extended<Results, NoResult, If> {
     checkArgumentCount("setValue", arguments.length, 3);
-    const [parsed, operand] = [parseOptions(options, WRITE_FIELDS), formatValueOperand(value)];
-    const fields = formatIntegerField("ttl_ms", parsed.ttlMs) + operand.field;
-    return this.#appendKeyMutation("set", key, fields, parsed, operand.computed, operand.text);
+    const [parsed, operand] = [parseOptions(options, SET_FIELDS), formatValueOperand(value)];
+    const { ttlMs, expiresAtMs } = parsed;
+    this.#refuseInTransaction("expiresAtMs", expiresAtMs);
+    if (ttlMs !== undefined && expiresAtMs !== undefined) {
+      throw new TypeError("options has ttlMs and expiresAtMs, expected at most one of them");
+    }
+    const fields =
+      formatIntegerField("ttl_ms", ttlMs) + formatIntegerField("expires_at_ms", expiresAtMs) + operand.field;
+    // A deadline that has passed leaves no value.
+    const storedText = expiresAtMs === undefined ? operand.text : undefined;
+    return this.#appendKeyMutation("set", key, fields, parsed, operand.computed, storedText);
   }
 
   deleteKey<If extends Condition = undefined>(key: Key, options?: ComputeOptions<If>): Extended<Results, NoResult, If> {
@@ -347,12 +367,17 @@ export class BundleBuilder<Results extends MutationResult<Value>[] = []> {
   pushValue<If extends Condition = undefined>(
     prefix: Key,
     value: Value | ComputedValue,
-    options?: TtlOptions & ComputeOptions<If>,
+    options?: PushOptions & ComputeOptions<If>,
   ): Extended<Results, { key: Key }, If> {
     checkArgumentCount("pushValue", arguments.length, 3);
-    const [prefixFields, parsed] = [formatPrefixFields("push", prefix), parseOptions(options, WRITE_FIELDS)];
+    const [prefixFields, parsed] = [formatPrefixFields("push", prefix), parseOptions(options, PUSH_FIELDS)];
+    this.#refuseInTransaction("delayMs", parsed.delayMs);
     const { field, computed } = formatValueOperand(value);
-    const fields = prefixFields + formatIntegerField("ttl_ms", parsed.ttlMs) + field;
+    const fields =
+      prefixFields +
+      formatIntegerField("ttl_ms", parsed.ttlMs) +
+      formatIntegerField("delay_ms", parsed.delayMs) +
+      field;
     return this.#appendMutation(fields, parsed, computed, { isPush: true });
   }
 
@@ -461,8 +486,13 @@ export class BundleBuilder<Results extends MutationResult<Value>[] = []> {
     return ['{"request_id":', idText, scope, ',"checks":[', checks, '],"mutations":[', mutations, "]}"].join("");
   }
 
+  #refuseInTransaction(name: string, option: bigint | undefined): void {
+    if (!this.isTransaction || option === undefined) return;
+    throw new TypeError(`transact takes no options.${name}, expected it in a BundleBuilder`);
+  }
+
   #getScope(): Scope {
-    if (!this.allowsExpressions) throw new TypeError("transact takes no expressions, expected them in a BundleBuilder");
+    if (this.isTransaction) throw new TypeError("transact takes no expressions, expected them in a BundleBuilder");
     return (this.#scope ??= new Scope());
   }
 

@@ -4,11 +4,12 @@ import { sendTimedCall, type BindingTable } from "./binding.js";
 import { BundleBuilder } from "./bundle.js";
 import type { CallRequest } from "./call.js";
 import { appendQuery, type Dispatcher } from "./dispatcher.js";
+import { claimDueEntries, type ClaimOutcome, type WorkerOptions } from "./due-entries.js";
 import { RequestError } from "./errors.js";
 import type { FeedGroups } from "./feed-groups.js";
 import { checkSelection, iterateChanges, parseFeedPosition, parseSignal, type WatchOptions } from "./feed.js";
 import type { HttpRequest } from "./http.js";
-import { copyRange, encodeKey, type Key, type KeyRange } from "./key.js";
+import { copyKey, copyRange, encodeKey, type Key, type KeyRange } from "./key.js";
 import {
   convertToUnknown,
   decodeOutcome,
@@ -225,6 +226,17 @@ export class Database {
   async eraseRange(range: KeyRange, requestId: string = generateRequestId()): Promise<CommitOutcome> {
     checkArgumentCount("eraseRange", arguments.length, 2);
     return await this.commit(new BundleBuilder().eraseRange(range), requestId);
+  }
+
+  /**
+   * Claims 1 to `count` entries of the queue under `prefix`, and waits until one is pushed or due, or its lease ends. It
+   * commits once at the start, and then only when an entry is due. Returns the outcome of the first claim that has
+   * entries or has not committed. Throws the error of a read, or the reason of `signal`.
+   */
+  async claimWhenDue(prefix: Key, count: number, options: WorkerOptions): Promise<ClaimOutcome> {
+    checkArgumentCount("claimWhenDue", arguments.length, 3);
+    const { leaseMs, signal } = parseFields("options", options, { leaseMs: parsePositive }, { signal: parseSignal });
+    return await claimDueEntries(this, copyKey("prefix", prefix), count, { leaseMs: Number(leaseMs), signal });
   }
 
   /** Returns the recorded outcome of `requestId`. If there is none, no copy of that request can commit from now on. */

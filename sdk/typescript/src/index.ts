@@ -12,6 +12,8 @@ export type {
 } from "./admin.js";
 export {
   BundleBuilder,
+  type PushOptions,
+  type SetOptions,
   type AddOptions,
   type ClaimOptions,
   type ComputeOptions,
@@ -22,6 +24,7 @@ export { Client } from "./client.js";
 export type { ClientConfig } from "./config.js";
 export type { ChangesOptions, Database, ListOptions } from "./database.js";
 export type { ClientMetrics } from "./dispatcher.js";
+export type { WorkerOptions } from "./due-entries.js";
 export { RequestError, type ErrorReason, type RefusalReason } from "./errors.js";
 export { cel, type ComputedValue, type Expression } from "./expression.js";
 export type { WatchOptions } from "./feed.js";

@@ -67,9 +67,15 @@ export interface Rejected {
   mutationIndex?: number;
   /** With `expression_failed`, the path of the expression in the JSON form, such as `mutations[0].compute.amount`. */
   expression?: string;
-  /** With `expression_failed`, the reason that it has no value. */
-  error?: "wrong_type" | "no_such_field" | "overflow" | "division_by_zero" | "too_large" | "invalid_operand";
+  /** With `patch_failed`, the index of the failed operation. An outcome from before cluster version 9 lacks it and `error`. */
+  patchIndex?: number;
+  /** The cause of `expression_failed` or `patch_failed`. */
+  error?: ExpressionError | PatchError;
 }
+
+type ExpressionError =
+  "wrong_type" | "no_such_field" | "overflow" | "division_by_zero" | "too_large" | "invalid_operand";
+type PatchError = "missing_key" | "missing_path" | "test_failed" | "out_of_bounds" | "not_a_number";
 
 /** The bundle violates a constant of the protocol. */
 export interface Invalid {
@@ -118,6 +124,7 @@ export type WireOutcome = { sequence: WireInteger; time_ms: number; erased?: tru
       reason: Rejected["reason"];
       mutation_index?: number;
       expression?: string;
+      patch_index?: number;
       error?: Rejected["error"];
       failed_checks: { index: number; entry: WireEntry | null; erased?: true }[];
     }
@@ -147,8 +154,9 @@ function decodeRecordedFields(requestId: string, reply: WireOutcome): Committed 
       const failedChecks = reply.failed_checks.map(({ index, entry, erased }) =>
         erased ? { index, entry: null, erased } : { index, entry: entry && decodeEntry(entry) },
       );
-      const { status, reason, mutation_index: mutationIndex, expression, error } = reply;
+      const { status, reason, mutation_index: mutationIndex, patch_index: patchIndex, expression, error } = reply;
       const rejection = { status, reason, requestId, sequence, timeMs, failedChecks, mutationIndex };
+      if (patchIndex !== undefined) return { ...rejection, patchIndex, error };
       return expression ? { ...rejection, expression, error } : rejection;
     }
     default:

@@ -53,6 +53,8 @@ pub fn digest_outcome(outcome: &Outcome, base_sequence: u32) -> u32 {
     // Only a failed check can return a preloaded row.
     let Outcome::NotCommitted(rejection) = outcome else { return compute_digest(outcome) };
     let mut rejection = rejection.clone();
+    // The outcome has these details only from cluster version 9.
+    rejection.patch_failure = None;
     for entry in rejection.failed_checks.iter_mut().filter_map(|check| check.entry.as_mut()) {
         entry.versionstamp = mask_versionstamp(entry.versionstamp, base_sequence);
     }

@@ -290,7 +290,11 @@ impl Generator {
             7..10 => Mutation::Delete { key: self.generate_key("value") },
             10 => Mutation::Delete { key: self.generate_key("counter") },
             11 => Mutation::DeleteRange { range: self.generate_range() },
-            12..17 => Mutation::Push { prefix: self.generate_queue(), value: self.generate_value(), expiry },
+            12..16 => Mutation::Push { prefix: self.generate_queue(), value: self.generate_value(), expiry },
+            16 => {
+                let delay_ms = self.generate_ttl_ms().unwrap_or(0);
+                Mutation::for_push(self.generate_queue(), self.generate_value(), expiry, delay_ms)
+            }
             17 => Mutation::SetVersionstamped {
                 prefix: self.generate_queue(),
                 value: self.generate_value(),

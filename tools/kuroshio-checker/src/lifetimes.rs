@@ -78,6 +78,17 @@ impl Lifetimes {
                 written_deadlines_ms.entry(versionstamp.sequence).or_default().insert(deadline_ms);
             }
         }
+        // The key of a delayed push holds the time at which it is due.
+        for call in &history.calls {
+            let Ok(Response::Outcome(Outcome::Committed(commit))) = &call.result else { continue };
+            for result in &commit.results {
+                if let MutationResult::Key(key) = result
+                    && let Some((deadline_ms, _)) = parse_lease_key(key)
+                {
+                    written_deadlines_ms.entry(commit.versionstamp.sequence).or_default().insert(deadline_ms);
+                }
+            }
+        }
         let recorded_deadlines_ms = history.written_deadlines_ms.clone();
         Self { clock: history.options.clock, written_deadlines_ms, recorded_deadlines_ms, shown_deadlines_ms }
     }

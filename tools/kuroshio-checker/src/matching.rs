@@ -40,7 +40,7 @@ impl Attempt<'_> {
                 | Mutation::RemoveScore { prefix, .. }
                 | Mutation::SetVersionstamped { prefix, .. }
                 | Mutation::Pop { into: Some(prefix), .. } => key.starts_with(prefix),
-                Mutation::Claim { .. } => true,
+                Mutation::Claim { .. } | Mutation::DelayedPush { .. } => true,
                 _ => false,
             })
         };

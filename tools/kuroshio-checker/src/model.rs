@@ -15,8 +15,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use kuroshio_proto::{
     Bounds, Bundle, Change, Check, Commit, CounterOperation, Entry, Expiry, ExpressionLocation, FailedCheck,
-    Key, KeyPart, KeyRange, Mutation, MutationResult, Outcome, RangeToken, Rejection, RejectionReason, Value,
-    Versionstamp,
+    Key, KeyPart, KeyRange, Mutation, MutationResult, Outcome, PatchFailure, RangeToken, Rejection,
+    RejectionReason, Value, Versionstamp, key,
 };
 
 pub use self::expression::Interpreter;
@@ -106,7 +106,14 @@ impl Model {
 
     /// Returns a rejection at the current commit time that names no check or mutation.
     pub fn build_rejection(&self, sequence: u64, reason: RejectionReason) -> Rejection {
-        Rejection { sequence, time_ms: self.time_ms, reason, mutation_index: None, failed_checks: Vec::new() }
+        Rejection {
+            sequence,
+            time_ms: self.time_ms,
+            reason,
+            mutation_index: None,
+            failed_checks: Vec::new(),
+            patch_failure: None,
+        }
     }
 
     /// Returns the outcome and the writes of `bundle`, without applying them.
@@ -164,12 +171,19 @@ impl Model {
             times,
             writes: Writes::new(),
             purged_ranges: Vec::new(),
+            patch_failure: None,
         };
         let mut protection = SetProtection::default();
         let mut results = Vec::new();
         for (index, mutation) in (0..).zip(&bundle.mutations) {
             match protection.apply_mutation(&mut transaction, index, mutation) {
                 Ok(result) => results.push(result),
+                Err((reason @ RejectionReason::PatchFailed, index)) => {
+                    let (mutation_index, patch_failure) = (Some(index), transaction.patch_failure);
+                    let rejection =
+                        Rejection { mutation_index, patch_failure, ..self.build_rejection(sequence, reason) };
+                    return (Outcome::NotCommitted(rejection), Writes::new());
+                }
                 Err((reason, index)) => return reject_bundle(reason, Some(index), Vec::new()),
             }
             if let Mutation::PurgeRange { range } = mutation {
@@ -267,6 +281,7 @@ struct Transaction<'a> {
     times: DeadlineTimes,
     writes: Writes,
     purged_ranges: Vec<KeyRange>,
+    patch_failure: Option<PatchFailure>,
 }
 
 impl Transaction<'_> {
@@ -373,10 +388,15 @@ impl Transaction<'_> {
                 self.write_entry(&key, value, self.compute_deadline_ms(expiry));
                 return Ok(MutationResult::Key(key));
             }
-            Mutation::Patch { key, operations } => {
-                let entry = self.get_entry(key).ok_or(RejectionReason::PatchFailed)?;
-                self.write_entry(key, &patch::patch_value(&entry.value, operations)?, entry.expires_at_ms);
+            Mutation::DelayedPush { prefix, value, expiry, delay_ms } => {
+                let prefix = claim::build_lease_prefix(prefix)
+                    .append_bytes(&key![(self.times.ttl_start_ms + delay_ms) as f64]);
+                return self.apply_mutation(
+                    index,
+                    &Mutation::Push { prefix, value: value.clone(), expiry: *expiry },
+                );
             }
+            Mutation::Patch { key, operations } => self.patch_entry(key, operations)?,
             Mutation::SetScore { prefix, member, score, mode } => {
                 return self.set_score(index, prefix, member, *score, *mode).map(MutationResult::Score);
             }

@@ -353,13 +353,9 @@ impl<'a> Replay<'a> {
             };
             return request.list_candidates().into_iter().flat_map(evaluate_candidate).collect();
         }
-        let outcome = Outcome::NotCommitted(Rejection {
-            sequence: versionstamp.sequence,
-            time_ms: self.model.time_ms,
-            reason: RejectionReason::Cancelled,
-            mutation_index: None,
-            failed_checks: Vec::new(),
-        });
+        let outcome = Outcome::NotCommitted(
+            self.model.build_rejection(versionstamp.sequence, RejectionReason::Cancelled),
+        );
         let evaluation = Evaluation { outcome, writes: Writes::new(), ttl_start_ms: None };
         Vec::from_iter(request.find_first_cancellation().map(|call| (call, evaluation)))
     }
@@ -382,6 +378,7 @@ impl<'a> Replay<'a> {
         }
         require!(
             outcome == expected
+                || lacks_only_patch_failure(outcome, expected)
                 || *outcome
                     == erase_values(expected, &self.model.lower_bundle(get_bundle(call)), |index, key| {
                         lacks_value(outcome, index, key)
@@ -469,4 +466,10 @@ fn get_bundle(call: &Call) -> &Bundle {
 
 fn format_key(key: &Key) -> String {
     key.decode_parts().map_or_else(|_| format!("{key:?}"), |parts| format!("{parts:?}"))
+}
+
+/// An outcome from before cluster version 9 does not describe its failed patch.
+fn lacks_only_patch_failure(outcome: &Outcome, expected: &Outcome) -> bool {
+    matches!((outcome, expected), (Outcome::NotCommitted(rejection), Outcome::NotCommitted(expected))
+        if *rejection == Rejection { patch_failure: None, ..expected.clone() })
 }

@@ -115,6 +115,8 @@ function appendMutation(target, mutation) {
     mode,
     minCount: min_count,
     ttlMs: ttl_ms,
+    expiresAtMs: mutation.expires_at_ms,
+    delayMs: mutation.delay_ms,
     if: parseExpression(mutation.if),
     keySuffix: parseExpression(mutation.compute?.key_suffix),
   });

@@ -6,9 +6,9 @@ use kuroshio_json::{FromJson, ToJson, format_json, parse_json};
 use kuroshio_proto::{
     Bounds, Bundle, Change, ChangesResponse, Check, Commit, ComputedField, ComputedMutation,
     CounterOperation, Entry, Expiry, ExpressionFailure, FailedCheck, FeedEvent, InvalidRequest, JsonText,
-    Key, KeyRange, Mutation, MutationResult, Operation, Outcome, OutcomeReply, PatchAction, PatchOperation,
-    RankRead, RankResult, RankSelector, ReadRequest, ReadResponse, Rejection, RejectionReason, RequestError,
-    RequestId, Response, Standing, Unknown,
+    Key, KeyRange, Mutation, MutationResult, Operation, Outcome, OutcomeReply, PatchAction, PatchFailure,
+    PatchOperation, RankRead, RankResult, RankSelector, ReadRequest, ReadResponse, Rejection,
+    RejectionReason, RequestError, RequestId, Response, Standing, Unknown,
 };
 use serde_json::{Value as Json, json};
 
@@ -136,6 +136,10 @@ pub(crate) fn format_mutation(mutation: &Mutation) -> Option<Json> {
             json!({"op": "push", "prefix": convert_to_json(prefix), "value": convert_to_json(value)}),
             *expiry,
         ),
+        Mutation::DelayedPush { prefix, value, expiry, delay_ms } => (
+            json!({"op": "push", "prefix": convert_to_json(prefix), "value": convert_to_json(value), "delay_ms": delay_ms}),
+            *expiry,
+        ),
         Mutation::Pop { prefix, count, min_count, into } => {
             let object = build_object([
                 ("op", Some("pop".into())),
@@ -173,6 +177,7 @@ pub(crate) fn format_mutation(mutation: &Mutation) -> Option<Json> {
     };
     match expiry {
         Some(Expiry::AfterMs(ttl_ms)) => object["ttl_ms"] = ttl_ms.into(),
+        Some(Expiry::AtMs(time_ms)) if object["op"] == "set" => object["expires_at_ms"] = time_ms.into(),
         Some(Expiry::AtMs(_)) => return None,
         None => {}
     }
@@ -303,6 +308,12 @@ fn parse_outcome(reply: &Json) -> Result<Outcome> {
                 _ => serde_json::from_value(reply["reason"].clone())?,
             },
             mutation_index: parse_optional_field(reply, "mutation_index")?,
+            patch_failure: match parse_optional_field(reply, "patch_index")? {
+                Some(patch_index) => {
+                    Some(PatchFailure { patch_index, error: serde_json::from_value(reply["error"].clone())? })
+                }
+                None => None,
+            },
             failed_checks: parse_list(reply, "failed_checks", |check| {
                 Ok(FailedCheck {
                     index: parse_field(check, "index")?,

@@ -119,6 +119,7 @@ impl PartitionState {
                 time_ms: 1,
                 reason,
                 mutation_index: None,
+                patch_failure: None,
                 failed_checks: Vec::new(),
             };
             return Response::Outcome(Outcome::NotCommitted(rejection));

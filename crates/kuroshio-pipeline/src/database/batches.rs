@@ -13,7 +13,8 @@ use bytes::Bytes;
 use kuroshio_admission::{DiskPriority, release_bytes};
 use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_OUTPUT_BYTES, MAX_RANGE_KEY_COUNT};
 use kuroshio_proto::{
-    LoweredBundle, Mutation, Outcome, RejectionReason, RequestId, Response, UnknownReason, Versionstamp,
+    LoweredBundle, Mutation, Outcome, ProtocolVersion, RejectionReason, RequestId, Response, UnknownReason,
+    Versionstamp,
 };
 use kuroshio_state::export::LoggedBatch;
 use kuroshio_state::format::buffers::Buffer;
@@ -241,7 +242,7 @@ impl Database {
         for (index, bundle) in bundles.iter().enumerate() {
             prefetch_group(&self.overlay, bundles, index);
             charge_expiry(bundle, context);
-            bundle.work.visit_accesses(bundle.versionstamp, |access| match access {
+            bundle.work.visit_accesses(bundle.versionstamp, batch.time, |access| match access {
                 Access::Key { key, needs_value } => {
                     if self.overlay.pin_key(key, needs_value, header.sequence) {
                         self.cached_bundle_count = 0;
@@ -275,11 +276,11 @@ impl Database {
         }
         let mut scores = std::mem::take(&mut self.unresolved_batches[batch_index].scores);
         let earlier = self.unresolved_batches.range(..batch_index).map(|batch| &batch.scores);
-        let UnresolvedBatch { bundles, header, .. } = &self.unresolved_batches[batch_index];
+        let UnresolvedBatch { bundles, header, time, .. } = &self.unresolved_batches[batch_index];
         let keys = scores.pin_next_round(
             bundles,
             header.sequence,
-            header.time_ms,
+            *time,
             earlier,
             &mut self.overlay,
             &mut context.work,
@@ -529,7 +530,13 @@ impl Database {
         if !context.work.admit_step(scan_work.work_ns + scan_work.refused_ns) {
             return Err(Interruption::Postponed);
         }
-        Ok(evaluation?)
+        let mut evaluation = evaluation?;
+        if let Outcome::NotCommitted(rejection) = &mut evaluation.outcome
+            && context.config.cluster_version < ProtocolVersion::V9
+        {
+            rejection.patch_failure = None;
+        }
+        Ok(evaluation)
     }
 
     /// Adds the effects and the outcome of `bundle` to the overlay and to `resolved`.

@@ -16,6 +16,7 @@ use crate::evaluator::{
     Access, EXPRESSION_BYTE_NS, RowSource, Work, needs_prediction, visit_mutation_accesses,
 };
 use crate::overlay::Overlay;
+use crate::quorum_time::BatchTime;
 use crate::sequencer::StampedWork;
 
 /// The work for one bundle. A longer prediction would cost more than the fetch that it saves.
@@ -46,7 +47,7 @@ impl KeyPrediction {
         &mut self,
         bundles: &[StampedWork],
         sequence: u64,
-        time_ms: u64,
+        time: BatchTime,
         overlay: &mut Overlay,
         work: &mut WorkMeter,
     ) -> Vec<(Key, bool)> {
@@ -55,8 +56,8 @@ impl KeyPrediction {
             let StampedWork { work: Work::Bundle(bundle), versionstamp, .. } = &bundles[bundle_index] else {
                 continue;
             };
-            for (index, mutation) in predict_mutations(bundle, time_ms, overlay, work) {
-                visit_mutation_accesses(&mutation, index, *versionstamp, &mut |access| match access {
+            for (index, mutation) in predict_mutations(bundle, time.commit_ms, overlay, work) {
+                visit_mutation_accesses(&mutation, index, *versionstamp, time, &mut |access| match access {
                     Access::Key { key, needs_value } => {
                         // Only a later batch may be fetching a key that is already pinned.
                         if overlay.pin_key(key, needs_value, sequence)

@@ -16,6 +16,7 @@ use crate::context::Context;
 use crate::evaluator::{Access, RowSource, Work, visit_mutation_accesses};
 use crate::fetch::Fetch;
 use crate::job::Task;
+use crate::quorum_time::BatchTime;
 use crate::requests::RequestIndex;
 use crate::sequencer::{Input, Refusal};
 
@@ -68,7 +69,7 @@ impl Database {
                 }
             };
             // The keys that end with a versionstamp are not known yet, and this one proves them absent.
-            let versionstamp = Versionstamp { sequence: u64::MAX, term: 0 };
+            let (versionstamp, time) = (Versionstamp { sequence: u64::MAX, term: 0 }, BatchTime::default());
             match work {
                 // This stage has no slices, so the later requests of a long visit are predicted only after their stamp.
                 Work::Bundle(bundle)
@@ -77,11 +78,11 @@ impl Database {
                     for (index, mutation) in
                         predict_mutations(bundle, context.now.wall_ms, &self.overlay, &mut context.work)
                     {
-                        visit_mutation_accesses(&mutation, index, versionstamp, &mut add_key);
+                        visit_mutation_accesses(&mutation, index, versionstamp, time, &mut add_key);
                     }
                 }
                 _ if predicts_keys => {}
-                _ => work.visit_accesses(versionstamp, add_key),
+                _ => work.visit_accesses(versionstamp, time, add_key),
             }
         }
         if keys.is_empty() {

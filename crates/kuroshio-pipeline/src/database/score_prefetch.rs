@@ -14,6 +14,7 @@ use kuroshio_state::work::{OPERATION_NS, WorkMeter, estimate_copy_ns};
 use super::key_prediction::KeyPrediction;
 use crate::evaluator::{RowSource, Work, compute_score};
 use crate::overlay::Overlay;
+use crate::quorum_time::BatchTime;
 use crate::sequencer::StampedWork;
 
 /// With the branches in memory, a batch fetches in 2 rounds.
@@ -65,13 +66,13 @@ impl ScorePrefetch {
         &mut self,
         bundles: &[StampedWork],
         sequence: u64,
-        time_ms: u64,
+        time: BatchTime,
         earlier: impl Iterator<Item = &'a Self> + Clone,
         overlay: &mut Overlay,
         work: &mut WorkMeter,
     ) -> Vec<(Key, bool)> {
         if !self.prediction.is_finished() {
-            let keys = self.prediction.pin_computed_keys(bundles, sequence, time_ms, overlay, work);
+            let keys = self.prediction.pin_computed_keys(bundles, sequence, time, overlay, work);
             if self.prediction.is_finished() && !self.prediction.scores.is_empty() {
                 self.bundle_indexes.extend(self.prediction.scores.keys().map(|(index, _)| index));
                 self.bundle_indexes.sort_unstable();

@@ -101,7 +101,7 @@ impl<S: RowSource> Transaction<'_, S> {
             lowered.bundle.iter_computed_mutations().zip(lowered.replacements)
         {
             let Some(mutation) = mutation.as_ref().filter(|_| computed.has_computed_key()) else { continue };
-            visit_mutation_accesses(mutation, index, self.versionstamp, &mut |access| {
+            visit_mutation_accesses(mutation, index, self.versionstamp, self.time, &mut |access| {
                 if let Access::Key { key, needs_value } = access
                     && self.source.get_row_metadata(key).is_none()
                 {

@@ -6,10 +6,11 @@ mod scanner;
 #[cfg(test)]
 mod tests;
 
+use kuroshio_proto::PatchError::{MissingKey, MissingPath, NotANumber, OutOfBounds, TestFailed};
 use kuroshio_proto::RejectionReason::{PatchFailed, ResultTooLarge, TypeMismatch};
 use kuroshio_proto::limits::{MAX_JSON_DEPTH, MAX_PATCHED_BYTES, MAX_VALUE_BYTES};
 use kuroshio_proto::{
-    JsonText, Key, PatchAction, PatchOperation, RejectionReason, Value, add_json_numbers,
+    JsonText, Key, PatchAction, PatchError, PatchFailure, PatchOperation, Value, add_json_numbers,
     are_json_numbers_ordered,
 };
 use kuroshio_state::work::OPERATION_NS;
@@ -23,11 +24,22 @@ const BYTE_WORK_NS: u64 = 8;
 /// The work of an increment. That of integers takes a tenth of it, and one of 800 digits five times as much.
 const INCREMENT_WORK_NS: u64 = 2500;
 
+/// The reason that a patch rejects its bundle.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum PatchRejection {
+    Failed(PatchFailure),
+    TooLarge,
+}
+
 impl<S: RowSource> Transaction<'_, S> {
     pub(super) fn patch_document(&mut self, key: &Key, operations: &[PatchOperation]) -> Result<(), Abort> {
-        let row = self.get_live_row(key)?.ok_or(PatchFailed)?.clone();
+        let Some(row) = self.get_live_row(key)?.cloned() else {
+            return Err(
+                self.reject_patch(PatchRejection::Failed(PatchFailure { patch_index: 0, error: MissingKey }))
+            );
+        };
         // The charge precedes the fetch of an omitted value, so it also bounds the fetches of the bundle.
-        charge_bytes(&mut self.patched_bytes, row.get_value_bytes())?;
+        charge_bytes(&mut self.patched_bytes, row.get_value_bytes()).map_err(|_| ResultTooLarge)?;
         let operation_ns: u64 = operations.iter().map(estimate_operation_ns).sum();
         self.scan_work.charge_work(BYTE_WORK_NS * row.get_value_bytes() as u64 + operation_ns)?;
         let Value::Json(document) = row.get_value().ok_or_else(|| Abort::for_missing_key(key, true))? else {
@@ -37,8 +49,14 @@ impl<S: RowSource> Transaction<'_, S> {
         let earlier_bytes = self.patched_bytes;
         let patched = apply_patch(document, operations, &mut self.patched_bytes);
         self.scan_work.charge_work(BYTE_WORK_NS * (self.patched_bytes - earlier_bytes) as u64)?;
-        let patched = patched?;
+        let patched = patched.map_err(|rejection| self.reject_patch(rejection))?;
         self.write_value(key, Value::Json(patched.into()), row.expires_at_ms)
+    }
+
+    fn reject_patch(&mut self, rejection: PatchRejection) -> Abort {
+        let PatchRejection::Failed(failure) = rejection else { return ResultTooLarge.into() };
+        self.patch_failure = Some(failure);
+        PatchFailed.into()
     }
 }
 
@@ -50,9 +68,9 @@ fn estimate_operation_ns(operation: &PatchOperation) -> u64 {
         + u64::from(is_increment) * INCREMENT_WORK_NS
 }
 
-fn charge_bytes(patched_bytes: &mut usize, size_bytes: usize) -> Result<(), RejectionReason> {
+fn charge_bytes(patched_bytes: &mut usize, size_bytes: usize) -> Result<(), PatchRejection> {
     *patched_bytes += size_bytes;
-    if *patched_bytes > MAX_PATCHED_BYTES { Err(ResultTooLarge) } else { Ok(()) }
+    if *patched_bytes > MAX_PATCHED_BYTES { Err(PatchRejection::TooLarge) } else { Ok(()) }
 }
 
 /// Returns the canonical text of the patched `document`. Adds its growth, and the copied values, to `patched_bytes`.
@@ -60,14 +78,14 @@ fn apply_patch(
     document: &str,
     operations: &[PatchOperation],
     patched_bytes: &mut usize,
-) -> Result<String, RejectionReason> {
+) -> Result<String, PatchRejection> {
     let (mut root, mut scanner) = (Node::Text(document), Scanner::default());
-    for operation in operations {
-        apply_operation(&mut root, operation, &mut scanner, patched_bytes)?;
+    for (patch_index, operation) in (0..).zip(operations) {
+        apply_operation(&mut root, patch_index, operation, &mut scanner, patched_bytes)?;
     }
     let patched = root.format_text();
     if patched.len() > MAX_VALUE_BYTES {
-        return Err(ResultTooLarge);
+        return Err(PatchRejection::TooLarge);
     }
     charge_bytes(patched_bytes, patched.len().saturating_sub(document.len()))?;
     Ok(patched)
@@ -75,44 +93,52 @@ fn apply_patch(
 
 fn apply_operation<'a>(
     root: &mut Node<'a>,
+    patch_index: u32,
     PatchOperation { path, action }: &'a PatchOperation,
     scanner: &mut Scanner<'a>,
     patched_bytes: &mut usize,
-) -> Result<(), RejectionReason> {
+) -> Result<(), PatchRejection> {
+    let build_failure = |error| PatchRejection::Failed(PatchFailure { patch_index, error });
+    let missing_path = build_failure(MissingPath);
     let check_depth = |text: &str| match path.matches('/').count() + measure_depth(text) {
         ..=MAX_JSON_DEPTH => Ok(()),
-        _ => Err(ResultTooLarge),
+        _ => Err(PatchRejection::TooLarge),
     };
     let copied_node = match action {
         PatchAction::Add(value) => {
-            root.insert_node(path, Node::Text(value.as_str()), scanner).ok_or(PatchFailed)?;
+            root.insert_node(path, Node::Text(value.as_str()), scanner).ok_or(missing_path)?;
             return check_depth(value.as_str());
         }
         PatchAction::Replace(value) => {
-            *root.find_node(path, scanner).ok_or(PatchFailed)? = Node::Text(value.as_str());
+            *root.find_node(path, scanner).ok_or(missing_path)? = Node::Text(value.as_str());
             return check_depth(value.as_str());
         }
-        PatchAction::Remove => return root.remove_node(path, scanner).map(drop).ok_or(PatchFailed),
+        PatchAction::Remove => return root.remove_node(path, scanner).map(drop).ok_or(missing_path),
         PatchAction::Test(expected) => {
-            let node = root.find_node(path, scanner).filter(|node| node.format_text() == expected.as_str());
-            return node.map(drop).ok_or(PatchFailed);
+            let node = root.find_node(path, scanner).ok_or(missing_path)?;
+            return if node.format_text() == expected.as_str() {
+                Ok(())
+            } else {
+                Err(build_failure(TestFailed))
+            };
         }
         PatchAction::Increment { amount, min, max } => {
-            let node = root.find_node(path, scanner).ok_or(PatchFailed)?;
-            *node =
-                Node::Number(compute_bounded_sum(&node.format_text(), amount, min, max).ok_or(PatchFailed)?);
+            let node = root.find_node(path, scanner).ok_or(missing_path)?;
+            *node = Node::Number(
+                compute_bounded_sum(&node.format_text(), amount, min, max).map_err(build_failure)?,
+            );
             return Ok(());
         }
         PatchAction::MoveFrom(from) => match path.strip_prefix(from) {
-            Some("") => return root.find_node(from, scanner).map(drop).ok_or(PatchFailed),
+            Some("") => return root.find_node(from, scanner).map(drop).ok_or(missing_path),
             Some(suffix) if suffix.starts_with('/') => None,
             _ => root.remove_node(from, scanner),
         },
         PatchAction::CopyFrom(from) => root.find_node(from, scanner).cloned(),
     };
-    let copied_node = copied_node.ok_or(PatchFailed)?;
+    let copied_node = copied_node.ok_or(missing_path)?;
     let text = copied_node.format_text();
-    root.insert_node(path, copied_node, scanner).ok_or(PatchFailed)?;
+    root.insert_node(path, copied_node, scanner).ok_or(missing_path)?;
     charge_bytes(patched_bytes, text.len())?;
     check_depth(&text)
 }
@@ -122,9 +148,9 @@ fn compute_bounded_sum(
     amount: &JsonText,
     min: &Option<JsonText>,
     max: &Option<JsonText>,
-) -> Option<String> {
-    add_json_numbers(number, amount.as_str()).filter(|sum| {
-        min.iter().all(|min| are_json_numbers_ordered(min.as_str(), sum))
-            && max.iter().all(|max| are_json_numbers_ordered(sum, max.as_str()))
-    })
+) -> Result<String, PatchError> {
+    let sum = add_json_numbers(number, amount.as_str()).ok_or(NotANumber)?;
+    let is_bounded = min.iter().all(|min| are_json_numbers_ordered(min.as_str(), &sum))
+        && max.iter().all(|max| are_json_numbers_ordered(&sum, max.as_str()));
+    if is_bounded { Ok(sum) } else { Err(OutOfBounds) }
 }

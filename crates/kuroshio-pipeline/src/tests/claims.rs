@@ -137,3 +137,23 @@ fn claim_delivers_the_longest_key() {
     host.execute_mutations(vec![build_set(key!["queue", name], 1, None)]).unwrap();
     assert_eq!(count_claimed_entries(&mut host, 1, 1), Ok(1), "a claim does not deliver the longest key");
 }
+
+#[test]
+fn delayed_entry_is_claimed_only_when_it_is_due() {
+    let mut host = start_host_with_quota(1 << 30);
+    let build_push = |value: i64, delay_ms| Mutation::for_push(key!["queue"], value.into(), None, delay_ms);
+    let results =
+        host.execute_mutations(vec![build_push(1, 300), build_push(2, 200), build_push(3, 100)]).unwrap();
+    let MutationResult::Key(cancelled_key) = results[2].clone() else {
+        panic!("the results are {results:?}")
+    };
+    assert_eq!(parse_lease_end_ms(&cancelled_key), Some(host.now.wall_ms + 100));
+    host.execute_mutations(vec![Mutation::Delete { key: cancelled_key }]).unwrap();
+    for (elapsed_ms, expected) in [(199, vec![]), (1, vec![Value::Int(2)]), (100, vec![Value::Int(1)])] {
+        host.advance_time(elapsed_ms);
+        let pop = Mutation::Pop { prefix: key!["queue"], count: 1, min_count: 0, into: None };
+        assert_eq!(take_entries(&mut host, pop), Ok(Vec::new()));
+        let entries = take_entries(&mut host, build_claim(10, 0)).unwrap();
+        assert_eq!(Vec::from_iter(entries.into_iter().map(|entry| entry.value)), expected);
+    }
+}

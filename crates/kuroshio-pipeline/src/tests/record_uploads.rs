@@ -66,7 +66,14 @@ fn build_failed_checks(check_count: usize, value_bytes: usize) -> Outcome {
     let entry = Some(build_entry(key!["x".repeat(MAX_KEY_BYTES - 2)], vec![0; value_bytes].into()));
     let failed_checks = vec![FailedCheck { index: 0, entry, is_erased: false }; check_count];
     let reason = RejectionReason::CheckFailed;
-    Outcome::NotCommitted(Rejection { sequence: 1, time_ms: 1, reason, mutation_index: None, failed_checks })
+    Outcome::NotCommitted(Rejection {
+        sequence: 1,
+        time_ms: 1,
+        reason,
+        mutation_index: None,
+        patch_failure: None,
+        failed_checks,
+    })
 }
 
 /// Returns a commit with `result_count` results of `entry_count` entries.
@@ -145,6 +152,7 @@ fn outcome_of_expressions_is_recorded_only_from_cluster_version_9() {
                 time_ms: 1,
                 reason,
                 mutation_index: None,
+                patch_failure: None,
                 failed_checks: Vec::new(),
             }),
             Vec::new(),

@@ -93,3 +93,28 @@ async fn lease_survives_a_failover_and_then_passes_to_the_next_claim() {
     assert!(matches!(outcome, CommitOutcome::NotCommitted(_)), "{outcome:?}");
     expect_commit(game.commit(BundleBuilder::new().acknowledge_entry(&entry)).await);
 }
+
+#[tokio::test]
+async fn worker_waits_for_a_delayed_entry_without_commits() {
+    let cluster = start_cluster().await;
+    let database = cluster.create_database("game", REGION).await;
+    let (jobs, lease, delay) = (key!["jobs"], Duration::from_secs(3600), Duration::from_secs(2));
+    let push_job = async |value: i64, delay| {
+        let push = BundleBuilder::new().push_delayed_value(jobs.clone(), value, delay);
+        expect_commit(database.commit(push).await)
+    };
+    push_job(0, lease).await;
+    for (value, delay) in [(1, delay), (2, Duration::ZERO)] {
+        let push_later = async {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            push_job(value, delay).await
+        };
+        let (outcome, push) = tokio::join!(database.claim_when_due(jobs.clone(), 10, lease), push_later);
+        let Ok(CommitOutcome::Committed(claim)) = outcome else { panic!("the claim has {outcome:?}") };
+        let [MutationResult::Entries(entries)] = &claim.results[..] else { panic!("the claim is {claim:?}") };
+        assert_eq!(Vec::from_iter(entries.iter().map(|entry| &entry.value)), [&Value::Int(value)]);
+        assert!(claim.time_ms >= push.time_ms + delay.as_millis() as u64);
+        // The leader's confirmed time may lag, which costs a few empty claims.
+        assert!(claim.versionstamp.sequence - push.versionstamp.sequence <= 6, "{push:?} and {claim:?}");
+    }
+}

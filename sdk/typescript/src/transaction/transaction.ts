@@ -58,7 +58,7 @@ function startHandledRead<T>(read: () => Promise<T>): Promise<T> {
 export class TransactionRun implements Transaction {
   /** Ends the transaction even if the function ignores the error. */
   readError?: RequestError;
-  readonly #bundle = Object.assign(new BundleBuilder<MutationResult[]>(), { allowsExpressions: false });
+  readonly #bundle = Object.assign(new BundleBuilder<MutationResult[]>(), { isTransaction: true });
   readonly #validSets = new Set<BundleElement>();
   readonly #writes: WriteSet;
   readonly #hasEarlierWrites: boolean;

@@ -49,6 +49,7 @@ impl Stamp {
             reason,
             mutation_index: mutation_index.map(|index| index as u32),
             failed_checks: Vec::new(),
+            patch_failure: None,
         }
     }
 

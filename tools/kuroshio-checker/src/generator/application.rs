@@ -1,6 +1,6 @@
 //! The part of the workload that stock Deno KV clients and an SDK's `transact` can express.
 
-use kuroshio_proto::{Bundle, Check, CounterOperation, Mutation, ReadRequest, RequestId, Value, key};
+use kuroshio_proto::{Bundle, Check, CounterOperation, Expiry, Mutation, ReadRequest, RequestId, Value, key};
 use rand::Rng;
 
 use super::{Generator, choose_recent, push_recent};
@@ -53,6 +53,7 @@ impl Generator {
         let mut mutations = self.generate_bundle().mutations;
         mutations.retain(|mutation| match mutation {
             Mutation::Counter { operation, .. } => matches!(operation, CounterOperation::Add(..)),
+            Mutation::Set { expiry: Some(Expiry::AtMs(_)), .. } => false,
             Mutation::Set { .. }
             | Mutation::Delete { .. }
             | Mutation::DeleteRange { .. }

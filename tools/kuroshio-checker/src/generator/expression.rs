@@ -105,7 +105,9 @@ fn add_computed_fields(mut mutation: Mutation, has_copy: &mut bool, random: &mut
     match &mutation {
         Mutation::Return { .. } => fields.push((value_field, value_source.into())),
         _ if random.random_ratio(1, 3) => {}
-        Mutation::Set { .. } | Mutation::Push { .. } => fields.push((value_field, value_source.into())),
+        Mutation::Set { .. } | Mutation::Push { .. } | Mutation::DelayedPush { .. } => {
+            fields.push((value_field, value_source.into()))
+        }
         Mutation::Counter {
             operation: CounterOperation::Add(..) | CounterOperation::Min(_) | CounterOperation::Max(_),
             ..

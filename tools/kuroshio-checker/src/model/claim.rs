@@ -21,6 +21,10 @@ pub(crate) fn find_queue_key(key: &Key) -> Option<Key> {
     Some(Key::from_parts(&parts[2..parts.len() - 1]).append_bytes(&suffix))
 }
 
+pub(super) fn build_lease_prefix(prefix: &Key) -> Key {
+    key!["$claim", prefix.decode_parts().expect("the prefix is a tuple").len() as u32].append_bytes(prefix)
+}
+
 impl Transaction<'_> {
     pub(super) fn claim_entries(
         &mut self,
@@ -29,8 +33,7 @@ impl Transaction<'_> {
         min_count: u32,
         lease_ms: u64,
     ) -> Result<Vec<Entry>, RejectionReason> {
-        let part_count = prefix.decode_parts().expect("the prefix is a tuple").len() as u32;
-        let leases = key!["$claim", part_count].append_bytes(prefix);
+        let leases = build_lease_prefix(prefix);
         let mut entries = self.list_entries(&KeyRange::from_prefix(&leases));
         entries.retain(|entry| {
             parse_lease_key(&entry.key).is_some_and(|(deadline_ms, _)| deadline_ms <= self.times.confirmed_ms)

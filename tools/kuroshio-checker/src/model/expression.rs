@@ -158,6 +158,7 @@ impl Interpreter {
                 | Counter { key, .. }
                 | Patch { key, .. }
                 | Push { prefix: key, .. }
+                | DelayedPush { prefix: key, .. }
                 | Pop { prefix: key, .. }
                 | Claim { prefix: key, .. }
                 | SetScore { prefix: key, .. }
@@ -185,7 +186,7 @@ impl Interpreter {
                     action => panic!("{action:?} has no computed operand"),
                 }
             }
-            (_, Set { value, .. } | Push { value, .. } | Return { value }) => {
+            (_, Set { value, .. } | Push { value, .. } | DelayedPush { value, .. } | Return { value }) => {
                 *value = match field {
                     ComputedField::Int => Value::Int(evaluate_integer()?),
                     ComputedField::String => evaluate_source()?.as_str().ok_or(WrongType)?.into(),

@@ -1,41 +1,70 @@
 //! The specified meaning of a patch. Its numbers are floats, so a workload uses only those whose sums are exact.
 
-use kuroshio_proto::{JsonText, PatchAction, PatchOperation, RejectionReason, Value};
+use kuroshio_proto::PatchError::{MissingKey, MissingPath, NotANumber, OutOfBounds, TestFailed};
+use kuroshio_proto::{
+    JsonText, Key, PatchAction, PatchError, PatchFailure, PatchOperation, RejectionReason, Value,
+};
 use serde_json::Value as Json;
 
-pub(super) fn patch_value(value: &Value, operations: &[PatchOperation]) -> Result<Value, RejectionReason> {
-    let Value::Json(text) = value else { return Err(RejectionReason::TypeMismatch) };
-    let mut document = serde_json::from_slice(text).map_err(|_| RejectionReason::TypeMismatch)?;
-    for operation in operations {
-        apply_operation(&mut document, operation).ok_or(RejectionReason::PatchFailed)?;
+use super::Transaction;
+
+impl Transaction<'_> {
+    pub(super) fn patch_entry(
+        &mut self,
+        key: &Key,
+        operations: &[PatchOperation],
+    ) -> Result<(), RejectionReason> {
+        let entry = self.get_entry(key).cloned().ok_or_else(|| self.reject_patch(0, MissingKey))?;
+        let Value::Json(text) = &entry.value else { return Err(RejectionReason::TypeMismatch) };
+        let mut document = serde_json::from_slice(text).map_err(|_| RejectionReason::TypeMismatch)?;
+        for (index, operation) in (0..).zip(operations) {
+            apply_operation(&mut document, operation).map_err(|error| self.reject_patch(index, error))?;
+        }
+        let value =
+            Value::from_json_text(&document.to_string()).map_err(|_| RejectionReason::ResultTooLarge)?;
+        self.write_entry(key, &value, entry.expires_at_ms);
+        Ok(())
     }
-    Value::from_json_text(&document.to_string()).map_err(|_| RejectionReason::ResultTooLarge)
+
+    fn reject_patch(&mut self, patch_index: u32, error: PatchError) -> RejectionReason {
+        self.patch_failure = Some(PatchFailure { patch_index, error });
+        RejectionReason::PatchFailed
+    }
 }
 
-fn apply_operation(document: &mut Json, PatchOperation { path, action }: &PatchOperation) -> Option<()> {
+fn apply_operation(
+    document: &mut Json,
+    PatchOperation { path, action }: &PatchOperation,
+) -> Result<(), PatchError> {
     let parse_text = |text: &JsonText| text.as_str().parse::<Json>().expect("the operand is JSON");
     let parse_number = |text: &JsonText| parse_text(text).as_f64().expect("the operand is a number");
-    let added_value = match action {
-        PatchAction::Add(value) => parse_text(value),
-        PatchAction::CopyFrom(from) => document.pointer(from)?.clone(),
-        PatchAction::MoveFrom(from) if from == path => return document.pointer(from).map(drop),
-        PatchAction::MoveFrom(from) if path.starts_with(&format!("{from}/")) => return None,
-        PatchAction::MoveFrom(from) => remove_value(document, from)?,
-        PatchAction::Remove => return remove_value(document, path).map(drop),
-        PatchAction::Replace(value) => {
-            return document.pointer_mut(path).map(|target| *target = parse_text(value));
+    let result = match action {
+        PatchAction::Add(value) => add_value(document, path, parse_text(value)),
+        PatchAction::CopyFrom(from) => {
+            document.pointer(from).cloned().and_then(|value| add_value(document, path, value))
         }
-        PatchAction::Test(value) => return (*document.pointer(path)? == parse_text(value)).then_some(()),
+        PatchAction::MoveFrom(from) if from == path => document.pointer(from).map(drop),
+        PatchAction::MoveFrom(from) if path.starts_with(&format!("{from}/")) => None,
+        PatchAction::MoveFrom(from) => {
+            remove_value(document, from).and_then(|value| add_value(document, path, value))
+        }
+        PatchAction::Remove => remove_value(document, path).map(drop),
+        PatchAction::Replace(value) => document.pointer_mut(path).map(|target| *target = parse_text(value)),
+        PatchAction::Test(value) => {
+            return (*document.pointer(path).ok_or(MissingPath)? == parse_text(value))
+                .then_some(())
+                .ok_or(TestFailed);
+        }
         PatchAction::Increment { amount, min, max } => {
-            let target = document.pointer_mut(path)?;
-            let sum = target.as_f64()? + parse_number(amount);
+            let target = document.pointer_mut(path).ok_or(MissingPath)?;
+            let sum = target.as_f64().ok_or(NotANumber)? + parse_number(amount);
             let bounds =
                 min.as_ref().map_or(f64::MIN, parse_number)..=max.as_ref().map_or(f64::MAX, parse_number);
             *target = if sum.fract() == 0.0 { (sum as i64).into() } else { sum.into() };
-            return bounds.contains(&sum).then_some(());
+            return bounds.contains(&sum).then_some(()).ok_or(OutOfBounds);
         }
     };
-    add_value(document, path, added_value)
+    result.ok_or(MissingPath)
 }
 
 fn split_pointer(path: &str) -> Option<(&str, String)> {

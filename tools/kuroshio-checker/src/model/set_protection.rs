@@ -56,6 +56,7 @@ impl SetProtection {
             Mutation::Push { prefix, .. } | Mutation::SetVersionstamped { prefix, .. } => {
                 find_set_prefix(&prefix.append_bytes(&key![""]))
             }
+            Mutation::DelayedPush { .. } => None,
             _ => return self.apply_removal(transaction, index, mutation),
         };
         if let Some(prefix) = written_prefix {

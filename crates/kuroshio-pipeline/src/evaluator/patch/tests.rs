@@ -1,6 +1,7 @@
 use kuroshio_proto::PatchAction::*;
-use kuroshio_proto::{Mutation, key};
+use kuroshio_proto::{Mutation, ProtocolVersion, key};
 use rand::Rng;
+use serde_json::json;
 
 use super::*;
 use crate::PipelineConfig;
@@ -14,7 +15,7 @@ fn build_increment(amount: &str, min: Option<&str>, max: Option<&str>) -> PatchA
     Increment { amount: parse_text(amount), min: min.map(parse_text), max: max.map(parse_text) }
 }
 
-fn apply_action(document: &str, path: &str, action: PatchAction) -> Result<String, RejectionReason> {
+fn apply_action(document: &str, path: &str, action: PatchAction) -> Result<String, PatchRejection> {
     apply_patch(parse_text(document).as_str(), &[PatchOperation::new(path, action)], &mut 0)
 }
 
@@ -52,28 +53,30 @@ fn operations_follow_rfc_6902_and_keep_the_canonical_form() {
 
 #[test]
 fn missing_path_failed_test_and_bound_fail_the_patch() {
-    for (path, action) in [
-        ("/b/c", Add(1.into())),
-        ("/n/c", Add(1.into())),
-        ("/a/3", Add(1.into())),
-        ("/a/01", Remove),
-        ("/a/+1", Remove),
-        ("/a/-", Remove),
-        ("/a/2", Remove),
-        ("", Remove),
-        ("/b", Replace(1.into())),
-        ("/a/0/0", MoveFrom("/a/0".into())),
-        ("/b", MoveFrom("/b".into())),
-        ("/n", CopyFrom("/b".into())),
-        ("/s", Test(5.into())),
-        ("/s", build_increment("1", None, None)),
-        ("/t", build_increment("1", None, None)),
-        ("/x", build_increment("1", None, None)),
-        ("/n", build_increment("-6", Some("0"), None)),
-        ("/n", build_increment("0.5", None, Some("5.25"))),
+    for (path, action, error) in [
+        ("/b/c", Add(1.into()), MissingPath),
+        ("/n/c", Add(1.into()), MissingPath),
+        ("/a/3", Add(1.into()), MissingPath),
+        ("/a/01", Remove, MissingPath),
+        ("/a/+1", Remove, MissingPath),
+        ("/a/-", Remove, MissingPath),
+        ("/a/2", Remove, MissingPath),
+        ("", Remove, MissingPath),
+        ("/b", Replace(1.into()), MissingPath),
+        ("/a/0/0", MoveFrom("/a/0".into()), MissingPath),
+        ("/b", MoveFrom("/b".into()), MissingPath),
+        ("/n", CopyFrom("/b".into()), MissingPath),
+        ("/s", Test(5.into()), TestFailed),
+        ("/s", build_increment("1", None, None), NotANumber),
+        ("/t", build_increment("1", None, None), NotANumber),
+        ("/x", build_increment("1", None, None), NotANumber),
+        ("/n", build_increment("-6", Some("0"), None), OutOfBounds),
+        ("/n", build_increment("0.5", None, Some("5.25")), OutOfBounds),
+        ("/b", Test(5.into()), MissingPath),
     ] {
         let document = r#"{"a":[[],[]],"n":5,"s":"5","t":true,"x":1e2000000000}"#;
-        assert_eq!(apply_action(document, path, action.clone()), Err(PatchFailed), "{action:?} at {path}");
+        let expected = PatchRejection::Failed(PatchFailure { patch_index: 0, error });
+        assert_eq!(apply_action(document, path, action.clone()), Err(expected), "{action:?} at {path}");
     }
 }
 
@@ -81,15 +84,15 @@ fn missing_path_failed_test_and_bound_fail_the_patch() {
 fn size_depth_and_copied_bytes_are_limited() {
     let nested = "[".repeat(MAX_JSON_DEPTH - 1) + &"]".repeat(MAX_JSON_DEPTH - 1);
     let deepest = apply_action("[]", "/0", Add(parse_text(&nested))).unwrap();
-    assert_eq!(apply_action("[0]", "/0", Replace(parse_text(&deepest))), Err(ResultTooLarge));
-    assert_eq!(apply_action(&deepest, "/-", CopyFrom(String::new())), Err(ResultTooLarge));
+    assert_eq!(apply_action("[0]", "/0", Replace(parse_text(&deepest))), Err(PatchRejection::TooLarge));
+    assert_eq!(apply_action(&deepest, "/-", CopyFrom(String::new())), Err(PatchRejection::TooLarge));
 
     let text = parse_text(&format!("\"{}\"", "x".repeat(MAX_VALUE_BYTES - 4)));
     assert_eq!(apply_action("[]", "/0", Add(text.clone())).unwrap().len(), MAX_VALUE_BYTES);
-    assert_eq!(apply_action("[0]", "/0", Add(text)), Err(ResultTooLarge));
+    assert_eq!(apply_action("[0]", "/0", Add(text)), Err(PatchRejection::TooLarge));
 
     let doublings = vec![PatchOperation::new("/-", CopyFrom(String::new())); 60];
-    assert_eq!(apply_patch("[0]", &doublings, &mut 0), Err(ResultTooLarge));
+    assert_eq!(apply_patch("[0]", &doublings, &mut 0), Err(PatchRejection::TooLarge));
 }
 
 #[test]
@@ -154,4 +157,17 @@ fn operations_on_containers_of_several_blocks_equal_those_on_a_vector() {
     }
     let patched = apply_patch(document.as_str(), &operations, &mut 0).unwrap();
     assert!(patched == build_document(&numbers, &names).as_str());
+}
+
+#[test]
+fn failed_patch_has_details_from_cluster_version_9() {
+    for (cluster_version, expected) in
+        [(ProtocolVersion::V8, json!(null)), (ProtocolVersion::V9, json!("missing_key"))]
+    {
+        let mut host =
+            start_host(PipelineConfig { cluster_version, ..PipelineConfig::default() }, Default::default());
+        let patch = json!({"op": "patch", "key": ["a"], "patch": [{"op": "remove", "path": "/b"}]});
+        let outcome = host.commit_json(json!({"mutations": [patch]}));
+        assert_eq!((&outcome["reason"], &outcome["error"]), (&json!("patch_failed"), &expected));
+    }
 }
