@@ -86,6 +86,7 @@ fixed bug. [Their index](bugs/README.md) lists every file. See also the [bugs th
 - [Routing](decisions/routing.md)
 - [Defaults that a warning covered for](decisions/safe-defaults.md)
 - [One scheduler in place of separate overload mechanisms](decisions/scheduler.md)
+- [Credits from the leader in place of windows at the gateways](decisions/credits.md)
 - [Raft messages ahead of tenants' traffic](decisions/send-priorities.md)
 - [The leader's serial section](decisions/serial-section.md)
 - [Bounding the work of a turn](decisions/bounded-turns.md)

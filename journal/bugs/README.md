@@ -4,12 +4,12 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 
 ## Open
 
+- [A member that is cut from the other members takes long detours](open/cut-member-takes-long-detour.md)
 - [A backup lacks the commits that the feed has lost before a pass](open/backup-lacks-unread-commits.md)
 - [Both sides of a lost move commit](open/both-sides-of-lost-move-commit.md)
 - [A claim never delivers a key above 2,022 bytes](open/claim-passes-long-keys.md)
 - [A paused database that was idle during an outage can wait behind 200 later stalls](open/cold-database-waits-behind-later-stalls.md)
 - [`restore --keep-tokens` drops a database's own tokens if the backup has another creation time and no id](open/creation-time-without-id-drops-own-token.md)
-- [A member that is cut from the other members takes long detours, and can refuse commits](open/cut-member-takes-long-detour.md)
 - [A cut-off node serves a database whose first creation the catalog has lost](open/cut-off-node-serves-lost-creation.md)
 - [A region that is cut off stops answering eventual reads from its own replica](open/cut-off-region-loses-eventual-reads.md)
 - [A delayed `PUT` creates a deleted database again](open/delayed-creation-undoes-deletion.md)
@@ -26,7 +26,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A node ends if a full disk fails an fsync](open/full-disk-fails-fsync.md)
 - [A full disk can refuse pops, deletions and strong reads of expired keys](open/full-disk-refuses-removals.md)
 - [A gateway that is cut off from the voters in its own region takes no relay](open/gateway-cut-from-local-voters-takes-no-relay.md)
-- [Callers with a bounded concurrency are refused if they start gradually](open/gradual-start-refused.md)
 - [Behind a retrying proxy that the client cannot detect, a refused commit can still apply](open/hidden-proxy-applies-refused-commit.md)
 - [The watchdog does not notice a hung compaction or background task](open/hung-compaction-is-not-noticed.md)
 - [Voters on machine images resume while the region of their watermark is silent](open/images-resume-beside-silent-watermark.md)
@@ -38,7 +37,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Outcomes of several MB under string ids take a small node beyond `memory_mib`](open/large-outcomes-fill-state-store.md)
 - [Large results beside a bulk load take a small node beyond `memory_mib`](open/large-results-exceed-memory.md)
 - [A late write can take back the last times of a killed, idle follower](open/late-write-voids-idle-follower-time.md)
-- [The gateway on the leader's node gets about twice the commits of another](open/leader-gateway-gets-more-commits.md)
 - [A leader stays on a node that was slow from the start of its leadership, or while most nodes are slow](open/leader-stays-on-slow-node.md)
 - [Requests can stay on a path with 40% loss for over 3 s](open/lossy-path-is-left-late.md)
 - [With a lost catalog, `backup --all` fails and `db list` only retries](open/lost-catalog-fails-backup-all.md)
@@ -58,7 +56,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [An id can repeat after the catalog has lost commits](open/resumed-catalog-repeats-ids.md)
 - [The names of a retired region's databases cannot be used again](open/retired-region-blocks-names.md)
 - [`restore --keep-tokens` in a new cluster revives a token that was revoked after the backup's end](open/revocation-after-backup-is-lost.md)
-- [A saturated gateway can take over a second to refuse a commit](open/saturated-gateway-refuses-late.md)
 - [A saturated node or a large deletion delays the node's other databases](open/saturated-node-delays-other-databases.md)
 - [A bundle of 1,000 scores needs up to 270 MB of free space](open/scores-reserve-worst-case.md)
 - [The first commits of a TypeScript client with a slow clock get `request_id_expired`](open/slow-client-clock-expires-first-id.md)
@@ -67,13 +64,16 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A restarted sole voter serves nothing during an outage of the catalog](open/sole-voter-waits-for-catalog.md)
 - [A node that has missed a removal accepts the removed node](open/stale-node-trusts-removed-node.md)
 - [A node that starts while its region is cut off fails `/readyz`, although it commits](open/start-during-cut-fails-readiness.md)
-- [The successor of a slow leader refuses calls that the former leader has received](open/successor-refuses-backlog-of-slow-leader.md)
-- [A sudden load on one database is refused until its read replicas have loaded](open/sudden-reads-are-refused.md)
 - [A reply can take longer than 10 s during a large transfer between nodes](open/transfer-outlasts-request-timeout.md)
 - [A remote commit with `ttl_ms` takes three round trips on a region-survivable database](open/ttl-commit-takes-three-round-trips.md)
 
 ## Fixed
 
+- [Callers with a bounded concurrency are refused if they start gradually](fixed/gradual-start-refused.md)
+- [The gateway on the leader's node gets about twice the commits of another](fixed/leader-gateway-gets-more-commits.md)
+- [A saturated gateway can take over a second to refuse a commit](fixed/saturated-gateway-refuses-late.md)
+- [The successor of a slow leader refuses calls that the former leader has received](fixed/successor-refuses-backlog-of-slow-leader.md)
+- [A sudden load on one database is refused until its read replicas have loaded](fixed/sudden-reads-are-refused.md)
 - [Abandoning a snapshot flushes the store without space](fixed/abandoned-snapshot-flushes-full-disk.md)
 - [`--accept-data-loss` could not resume old disks after a rolling restart](fixed/accept-data-loss-cannot-resume.md)
 - [An accepted loss hid a whole database that the resumed disks held](fixed/accepted-loss-hides-moved-database.md)

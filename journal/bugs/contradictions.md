@@ -7,7 +7,7 @@ Where the system falls short of the stronger statement, the page stays and the v
 |---|---|---|
 | W23 | `memory_mib` bounds the memory, but has exceptions, and a node exceeded it by 8% | [Known bug](open/large-results-exceed-memory.md). The 8% came from snapshots in the block cache, which they [now bypass](../measurements/earlier-scale.md) |
 | W24 | No image serves a revoked token; after old disks, nodes may use lost tokens | **[New bug](open/images-revive-revoked-token.md)**, run. It needs images on all voters of a shard |
-| W25 | Bursts and a fixed concurrency are no overload, but are refused | Known bugs: [a gradual start](open/gradual-start-refused.md), [sudden reads](open/sudden-reads-are-refused.md) and [bursts](open/multiplexed-burst-is-refused.md) |
+| W25 | Bursts and a fixed concurrency are no overload, but are refused | Known bugs: [a gradual start](fixed/gradual-start-refused.md), [sudden reads](fixed/sudden-reads-are-refused.md) and [bursts](open/multiplexed-burst-is-refused.md) |
 | W26 | New leaders within 1 s; raised timeouts and probes delay an election | **[New bug](open/pauses-delay-failover.md)** between regions, run. Within a region, commits resumed 0.2 and 0.6 s after a leader fell silent. A node that answers a probe is not down |
 | W28 | A rolling restart gives no client an error; a direct client is refused | Known bugs: [a direct client](open/restart-refuses-direct-client.md) and [`createToken`](fixed/create-token-fails-during-rolling-restart.md) |
 | W30 | Order never depends on clocks; restores and ids after a loss do | No contradiction. The promise is the order within a database, and a name's numbers need no clock. Copies under other names or in other clusters are other databases, and a catalog that has lost commits is outside the fault model |

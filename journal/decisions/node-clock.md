@@ -79,4 +79,4 @@ outlier, and such a node also follows a fast one. Two correct voters of one regi
 
 **The simulator.** Its founders defer their first comparison for 30 s, and a reset time stays unnoticed for 120 s, so that the earlier scenarios still test the quorum time alone.
 With a comparison at the founding, `catalog_requests_do_not_grow_with_the_node_count` counted 164 requests instead of at most 120, because the founding of 216 nodes took another second.
-`overloaded_database_fails_no_request_of_its_neighbor_on_saturated_gateways` failed too, as it does for [3 of 12 seeds](../bugs/open/saturated-gateway-refuses-late.md) without the change.
+`overloaded_database_fails_no_request_of_its_neighbor_on_saturated_gateways` failed too, as it does for [3 of 12 seeds](../bugs/fixed/saturated-gateway-refuses-late.md) without the change.

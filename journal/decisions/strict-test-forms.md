@@ -173,7 +173,7 @@ This model-run review read the changes to tests, simulator and checker rules, pl
 
 | Test | What it had lost | Restored form |
 |---|---|---|
-| `slow_leader_keeps_committing_and_recovers` | It permits any number of calls that end as `unavailable` after a refusal, and its former seed now has 522 | An [expected failure](../bugs/open/successor-refuses-backlog-of-slow-leader.md). The strict form also fails 3 of 24 seeds without the change of the slowness rules |
+| `slow_leader_keeps_committing_and_recovers` | It permits any number of calls that end as `unavailable` after a refusal, and its former seed now has 522 | An [expected failure](../bugs/fixed/successor-refuses-backlog-of-slow-leader.md). The strict form also fails 3 of 24 seeds without the change of the slowness rules |
 | The three expected failures of `seeds.rs` | Unit tests replaced them, and the fixed seeds run each slow-leader condition only about 12 times | Ignored tests, because each takes over 30 CPU minutes. At `cf8cdc85`, the 8,000 seeds of `HotShard` passed, and those of `SlowRegion` were stopped after 45 CPU minutes without a failure. The 60,000 seeds of the placement were not run |
 | `region_on_images_learns_a_revocation_from_a_region_without_the_catalog` | Its simulated successor has no gateway, starts the renewal itself, and checks no valid token | Both tests. It passes |
 | `restore_refuses_the_positions_of_a_source_that_has_skipped_numbers` | Without the full order, nothing showed that the source had skipped numbers | It asserts the skip of 2^32, and passes |

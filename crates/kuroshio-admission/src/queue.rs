@@ -1,20 +1,19 @@
-//! A deficit round-robin queue with deadlines and delay-based refusal.
+//! A deficit round-robin queue with deadlines.
 //!
 //! Within a flow the sources take turns, and each is first in, first out. A flow's turn lasts until it has spent a quantum of cost, and an excess counts against
-//! its next turns. Items are refused at the head of their flow, so an overloaded server works at its capacity and
-//! refuses exactly the excess. A token with many flows takes many turns, so a much lighter token has longer turns, and is not refused.
+//! its next turns. A token with many flows takes many turns, so a much lighter token has longer turns.
 
 use std::collections::VecDeque;
 use std::hash::Hash;
 
 use crate::{compute_free_bytes, compute_holder_bytes};
 
+use crate::DeterministicMap;
 use crate::lanes::Lanes;
-use crate::{DeterministicMap, MIN_START_DELAY_US, OverloadDetector, TARGET_DELAY_US};
 
 /// The cost that a flow spends in one turn.
 const QUANTUM_US: i64 = 20;
-/// The interval between two searches of all flows for items that will not be served.
+/// The interval between two searches of all flows for items that have expired.
 const SWEEP_INTERVAL_US: u64 = 10_000;
 
 /// The conditions under which an item waits.
@@ -26,8 +25,6 @@ pub struct ItemLimits {
     pub size_bytes: usize,
     /// The time from which nobody waits for its result.
     pub deadline_us: u64,
-    /// Whether an overload may refuse it.
-    pub is_refusable: bool,
     /// Identifies the token of its client, if it has one.
     pub holder: Option<u64>,
     /// Identifies the node that sent it. Each gateway's window then measures its own backlog, and not that of the others.
@@ -39,8 +36,6 @@ pub struct ItemLimits {
 pub enum DequeueDecision {
     /// It performs the work.
     Serve,
-    /// It answers `Overloaded`.
-    Refuse,
     /// It answers `Timeout`.
     Expire,
 }
@@ -74,11 +69,7 @@ pub struct FairQueue<K, T> {
     /// Has only holders with items.
     holders: DeterministicMap<Option<u64>, HolderLoad>,
     item_count: usize,
-    external_count: Option<usize>,
     size_bytes: usize,
-    detector: OverloadDetector,
-    /// Earlier waiting does not count as delay.
-    resume_us: u64,
     next_sweep_us: u64,
 }
 
@@ -89,10 +80,7 @@ impl<K, T> Default for FairQueue<K, T> {
             turns: VecDeque::new(),
             holders: DeterministicMap::default(),
             item_count: 0,
-            external_count: None,
             size_bytes: 0,
-            detector: OverloadDetector::default(),
-            resume_us: 0,
             next_sweep_us: 0,
         }
     }
@@ -109,11 +97,6 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         self.item_count
     }
 
-    /// Returns whether late items are refused.
-    pub fn is_overloaded(&self, now_us: u64) -> bool {
-        self.detector.is_overloaded(now_us)
-    }
-
     /// Returns the keys of the flows that have items, in the order of their turns.
     pub fn iter_keys(&self) -> impl Iterator<Item = K> {
         self.turns.iter().copied()
@@ -126,15 +109,11 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
 
     /// Returns whether the flow of `key` may grow. It may hold twice what is free of `max_bytes`, so that it leaves a third
     /// to the others. The other flows of `holder` count as in [`compute_holder_bytes`].
-    pub fn check_capacity(&mut self, key: K, holder: Option<u64>, max_bytes: usize) -> bool {
+    pub fn check_capacity(&self, key: K, holder: Option<u64>, max_bytes: usize) -> bool {
         let flow_bytes = self.flows.get(&key).map_or(0, |flow| flow.size_bytes);
         let token_bytes = holder.and(self.holders.get(&holder)).map_or(0, |load| load.size_bytes);
         let holder_bytes = compute_holder_bytes(flow_bytes, token_bytes);
-        let has_capacity = compute_free_bytes(max_bytes, self.size_bytes, holder_bytes) > 0;
-        if !has_capacity {
-            self.detector.record_overflow();
-        }
-        has_capacity
+        compute_free_bytes(max_bytes, self.size_bytes, holder_bytes) > 0
     }
 
     /// Returns whether an item of the flow of `key` waits.
@@ -145,15 +124,6 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
     /// Returns the number of items that wait in the flow of `key`.
     pub fn count_flow_items(&self, key: K) -> usize {
         self.flows.get(&key).map_or(0, |flow| flow.entries.count_items())
-    }
-
-    /// Returns `false` during an overload in which the flow of `key` has a waiting item. That counts as a refusal.
-    pub fn check_admission(&mut self, now_us: u64, key: K) -> bool {
-        let is_refused = self.has_flow(key) && self.detector.is_overloaded(now_us);
-        if is_refused {
-            self.detector.record_overload(now_us);
-        }
-        !is_refused
     }
 
     /// Adds `item` to the flow of `key`, in the order of `arrival_us`. That is the current time, unless the item returns.
@@ -178,13 +148,22 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         now_us: u64,
         mut is_ready: impl FnMut(K) -> bool,
     ) -> Option<(T, DequeueDecision)> {
+        self.pop_ready_item(now_us, |key, _| is_ready(key))
+    }
+
+    /// Like [`Self::pop_item`], and `is_ready` also gets the next item of the flow. Its last call concerns the returned item.
+    pub fn pop_ready_item(
+        &mut self,
+        now_us: u64,
+        mut is_ready: impl FnMut(K, &T) -> bool,
+    ) -> Option<(T, DequeueDecision)> {
         loop {
             // The highest balance of a ready flow, if none was positive.
             let mut max_balance_us = None;
             for _ in 0..self.turns.len() {
                 let key = self.turns[0];
                 let flow = self.flows.get_mut(&key).expect("each key in turns has a flow");
-                if is_ready(key) {
+                if is_ready(key, &flow.entries.get_head(0).item) {
                     if flow.balance_us > 0 {
                         return Some(self.remove_head(now_us, 0));
                     }
@@ -202,13 +181,6 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         }
     }
 
-    /// Sets the number of unfinished items before and behind this queue. They are part of the backlog, which therefore does not
-    /// grow when the same items merely wait here instead.
-    pub fn set_external_count(&mut self, external_count: usize) {
-        self.external_count = Some(external_count);
-        self.detector.min_start_delay_us = MIN_START_DELAY_US;
-    }
-
     /// Adds a measured cost to the flow of `key`, if it still has items.
     pub fn charge_cost(&mut self, key: K, cost_us: u32) {
         if let Some(flow) = self.flows.get_mut(&key) {
@@ -221,7 +193,7 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         (!self.is_empty()).then_some(self.next_sweep_us)
     }
 
-    /// Removes the refused and the expired items at the heads of all flows, so that they do not wait for a turn.
+    /// Removes the expired items at the heads of all flows, so that they do not wait for a turn.
     pub fn sweep_items(&mut self, now_us: u64) -> Vec<(T, DequeueDecision)> {
         let mut items = Vec::new();
         if now_us < self.next_sweep_us {
@@ -231,8 +203,7 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         for _ in 0..self.turns.len() {
             let key = self.turns[0];
             while let Some(flow) = self.flows.get(&key) {
-                let is_unserved = |entry: &_| self.choose_decision(now_us, entry) != DequeueDecision::Serve;
-                let Some(lane_index) = flow.entries.find_lane(is_unserved) else {
+                let Some(lane_index) = flow.entries.find_lane(|entry| entry.is_expired(now_us)) else {
                     self.turns.rotate_left(1);
                     break;
                 };
@@ -240,16 +211,6 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
             }
         }
         items
-    }
-
-    /// Records that the resource was unavailable until `now_us`, as during an election. That wait is no sign of overload.
-    pub fn record_interruption(&mut self, now_us: u64) {
-        (self.resume_us, self.detector) = (now_us, OverloadDetector::default());
-    }
-
-    /// Records that another detector has found the resource overloaded, so that the backlog need not grow a second time.
-    pub fn record_overload(&mut self, now_us: u64) {
-        self.detector.record_overload(now_us);
     }
 
     /// Removes all items, flow by flow.
@@ -263,7 +224,8 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
     fn remove_head(&mut self, now_us: u64, lane_index: usize) -> (T, DequeueDecision) {
         let key = self.turns[0];
         let head = self.flows[&key].entries.get_head(lane_index);
-        let (decision, cost_us) = (self.choose_decision(now_us, head), self.compute_cost_us(&head.limits));
+        let decision = if head.is_expired(now_us) { DequeueDecision::Expire } else { DequeueDecision::Serve };
+        let cost_us = self.compute_cost_us(&head.limits);
         let flow = self.flows.get_mut(&key).expect("each key in turns has a flow");
         let entry = flow.entries.pop_item(lane_index, decision == DequeueDecision::Serve);
         let load = self.holders.get_mut(&entry.limits.holder).expect("each item counts toward its holder");
@@ -285,40 +247,7 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
             flow.balance_us += QUANTUM_US;
             self.turns.rotate_left(1);
         }
-        let delay_us = entry.get_delay_us(now_us, self.resume_us);
-        match decision {
-            _ if !entry.limits.is_refusable || delay_us <= TARGET_DELAY_US => {}
-            DequeueDecision::Expire => self.detector.record_overflow(),
-            DequeueDecision::Serve | DequeueDecision::Refuse => {
-                self.detector.record_delay(
-                    now_us,
-                    delay_us,
-                    self.item_count + self.external_count.unwrap_or(0),
-                );
-                if self.external_count.is_none() {
-                    self.detector.limit_start_delay(delay_us);
-                }
-            }
-        }
-        if self.is_empty() {
-            self.detector.record_empty_queue();
-        }
         (entry.item, decision)
-    }
-
-    fn choose_decision(&self, now_us: u64, entry: &Entry<T>) -> DequeueDecision {
-        let is_late = entry.get_delay_us(now_us, self.resume_us) > TARGET_DELAY_US;
-        if now_us >= entry.limits.deadline_us {
-            DequeueDecision::Expire
-        } else if entry.limits.is_refusable
-            && is_late
-            && self.detector.is_overloaded(now_us)
-            && !self.is_light_holder(entry.limits.holder)
-        {
-            DequeueDecision::Refuse
-        } else {
-            DequeueDecision::Serve
-        }
     }
 
     /// Returns the cost for the item's flow. That of a light holder is divided by the mean number of flows per holder.
@@ -328,15 +257,14 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         i64::from(limits.cost_us) / weight.max(1) as i64
     }
 
-    /// Returns whether `holder` has less than half of the mean number of items. All such holders together have less than half
-    /// of the queue, so the refusals of the others still bound it.
+    /// Returns whether `holder` has less than half of the mean number of items.
     fn is_light_holder(&self, holder: Option<u64>) -> bool {
         2 * self.holders[&holder].item_count * self.holders.len() < self.item_count
     }
 }
 
 impl<T> Entry<T> {
-    fn get_delay_us(&self, now_us: u64, resume_us: u64) -> u64 {
-        now_us.saturating_sub(self.arrival_us.max(resume_us))
+    fn is_expired(&self, now_us: u64) -> bool {
+        now_us >= self.limits.deadline_us
     }
 }

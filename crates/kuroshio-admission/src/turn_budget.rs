@@ -12,7 +12,9 @@ const WAIT_DIVISOR: u64 = 4;
 const MAX_COST_US: u64 = 4000;
 /// A smaller turn would consist mostly of its fixed costs.
 const MIN_COST_US: u64 = 32;
-/// A longer turn lowers the budget. One that takes less than half of this doubles it.
+/// A turn may take `WAIT_DIVISOR` times the time since the previous one, within these bounds. A longer turn lowers the budget, and one that
+/// takes less than half doubles it. A commit needs several turns, so long ones would delay the databases without a backlog.
+const MIN_DURATION_US: u64 = 15_000;
 const MAX_DURATION_US: u64 = 100_000;
 
 /// See the module documentation.
@@ -51,10 +53,11 @@ impl TurnBudget {
         let wait_us =
             start_us.saturating_sub(std::mem::replace(&mut self.previous_end_us, start_us + duration_us));
         let max_cost_us = self.max_cost_us.get_or_insert(MIN_COST_US);
-        if duration_us > MAX_DURATION_US && self.previous_cost_us >= MIN_COST_US {
-            let scaled_cost_us = self.previous_cost_us * MAX_DURATION_US / duration_us;
+        let max_duration_us = (WAIT_DIVISOR * wait_us).clamp(MIN_DURATION_US, MAX_DURATION_US);
+        if duration_us > max_duration_us && self.previous_cost_us >= MIN_COST_US {
+            let scaled_cost_us = self.previous_cost_us * max_duration_us / duration_us;
             *max_cost_us = scaled_cost_us.clamp(MIN_COST_US, *max_cost_us);
-        } else if duration_us < MAX_DURATION_US / 2 {
+        } else if duration_us < max_duration_us / 2 {
             *max_cost_us = (2 * self.previous_cost_us).max(*max_cost_us);
         }
         *max_cost_us = (wait_us / WAIT_DIVISOR).clamp(NOMINAL_COST_US, MAX_COST_US).min(*max_cost_us);

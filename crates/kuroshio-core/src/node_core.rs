@@ -11,7 +11,7 @@ use bytes::Bytes;
 use kuroshio_admission::NodeBudget;
 use kuroshio_proto::limits::UNRESERVED_RESULT_BYTES;
 use kuroshio_proto::{
-    IncomingRequest, MIN_TRACKED_BYTES, NodeId, Now, RegionId, ReplyAddress, ShardId, ShardReply,
+    Grant, IncomingRequest, MIN_TRACKED_BYTES, NodeId, Now, RegionId, ReplyAddress, ShardId, ShardReply,
 };
 use kuroshio_read_replica::ReadReplicas;
 use kuroshio_replica::{MessagePriority, Replica, ReplicaOutput, SharedNodeSpeed};
@@ -26,6 +26,7 @@ use crate::output::Groups;
 use crate::replica_memory::ReplicaMemory;
 use crate::request_sample::SampleStart;
 use crate::routers::{Caller, Routers};
+use crate::shard_loop::build_missing_replies;
 use crate::shards::TopologyView;
 use crate::speed_monitor::SpeedMonitor;
 use crate::{CoreConfig, LinkState, NodeOutput, Outputs, ShardHandle, ShardInput, WatermarkTable};
@@ -241,7 +242,10 @@ impl NodeCore {
                     let waiter = needs_sync.then(|| (handle.clone(), write_id));
                     outputs.actions.push(NodeOutput::AppendLog { records, waiter });
                 }
-                ReplicaOutput::Replies(replies) => self.route_replies(now, shard, replies, outputs),
+                ReplicaOutput::Replies(replies) => {
+                    let grant = *handle.grant.lock();
+                    self.route_granting_replies(now, shard, replies, grant, outputs)
+                }
                 ReplicaOutput::RunJob(job) => outputs.actions.push(NodeOutput::RunJob(handle.clone(), job)),
                 ReplicaOutput::ProbeLiveness(probe) => {
                     outputs.actions.push(NodeOutput::ProbeLiveness(handle.clone(), probe))
@@ -275,11 +279,22 @@ impl NodeCore {
         &self,
         now: Now,
         shard: ShardId,
+        replies: Vec<(ReplyAddress, ShardReply)>,
+        outputs: &mut Outputs,
+    ) {
+        self.route_granting_replies(now, shard, replies, None, outputs);
+    }
+
+    fn route_granting_replies(
+        &self,
+        now: Now,
+        shard: ShardId,
         mut replies: Vec<(ReplyAddress, ShardReply)>,
+        grant: Option<Grant>,
         outputs: &mut Outputs,
     ) {
         for (address, mut reply) in replies.extract_if(.., |(address, _)| address.node != self.config.node) {
-            let message = take_reply_message(shard, address.token, &mut reply);
+            let message = take_reply_message(shard, address.token, &mut reply, grant);
             if message.content.len() >= MIN_TRACKED_BYTES {
                 self.update_router(now, self.routers.get_shard_index(shard), outputs, |router, now| {
                     router.send_replica_result(now, address, message);
@@ -294,6 +309,7 @@ impl NodeCore {
             let mut replies = replies.into_iter();
             while replies.len() > 0 {
                 self.update_router(now, index, outputs, |router, now| {
+                    grant.into_iter().for_each(|grant| router.set_local_grant(shard, grant));
                     for (address, reply) in replies.by_ref().take(MAX_ROUTED_REPLY_COUNT) {
                         router.handle_local_reply(now, address.token, reply);
                     }
@@ -332,6 +348,15 @@ impl NodeCore {
                         ShardId::eq,
                     );
                 }
+                RouterOutput::RequestQuery(shard, addresses) => match self.shards.load().get(&shard) {
+                    Some(handle) => handle.send_input(ShardInput::RequestQuery(addresses), outputs),
+                    None => self.route_replies(
+                        now,
+                        shard,
+                        build_missing_replies(self.config.node, addresses),
+                        outputs,
+                    ),
+                },
                 RouterOutput::KeepReadReplica(route) => outputs
                     .actions
                     .extend(self.read_replicas.keep_replica(route).map(NodeOutput::RunReadReplica)),
@@ -345,7 +370,7 @@ impl NodeCore {
                         outputs,
                     );
                 }
-                RouterOutput::Result(Caller { sink, tag, sample_start }, result, _) => {
+                RouterOutput::Result(Caller { sink, tag, sample_start }, result) => {
                     outputs
                         .request_samples
                         .extend(sample_start.map(|start| start.finish_sample(now, &result)));
@@ -358,7 +383,7 @@ impl NodeCore {
             if self.config.has_several_cores() && size_bytes >= MIN_DECODED_AHEAD_BYTES {
                 IncomingRequest::decode_commits(&mut requests);
             }
-            self.send_shard_input(shard, ShardInput::Requests(requests), outputs);
+            self.send_shard_input(shard, ShardInput::Requests(now.monotonic_us, requests), outputs);
         }
     }
 

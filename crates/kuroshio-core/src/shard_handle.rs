@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::task::AtomicWaker;
 use kuroshio_proto::{
-    BaseResult, IncomingRequest, LivenessProbe, NodeId, Now, PeerLiveness, ReplyAddress, ShardId,
+    BaseResult, Grant, IncomingRequest, LivenessProbe, NodeId, Now, PeerLiveness, ReplyAddress, ShardId,
 };
 use kuroshio_replica::{JobResult, Replica, ReplicaMetrics, ReplicaStatus, Role};
 use parking_lot::Mutex;
@@ -20,8 +20,10 @@ pub type ReplicaCall = Box<dyn FnOnce(&mut Replica, Now) + Send>;
 
 /// An event for a [`ShardLoop`](crate::ShardLoop).
 pub enum ShardInput {
-    /// Requests, each with the address for its reply.
-    Requests(Vec<(ReplyAddress, IncomingRequest)>),
+    /// Requests that arrived at the monotonic time, each with the address for its reply.
+    Requests(u64, Vec<(ReplyAddress, IncomingRequest)>),
+    /// See [`RouterOutput::RequestQuery`](kuroshio_routing::RouterOutput::RequestQuery).
+    RequestQuery(Vec<ReplyAddress>),
     /// A message from the shard's replica on the node.
     Message(NodeId, Bytes),
     /// The connection to the node was reset or refused.
@@ -74,6 +76,8 @@ pub struct ShardHandle {
     is_woken: AtomicBool,
     /// The monotonic time at which the running turn began, or at which the next one is due.
     pub(crate) turn_us: AtomicU64,
+    /// The grant for the replies of the latest turn.
+    pub(crate) grant: Mutex<Option<Grant>>,
     /// `None` while the replica is opening.
     report: Mutex<Option<Arc<ShardReport>>>,
     /// The CPU time of the turns and jobs since the last sample, or since the replica last reported as a follower.
@@ -95,6 +99,7 @@ impl ShardHandle {
             waker: AtomicWaker::new(),
             is_woken: AtomicBool::new(false),
             turn_us: AtomicU64::new(u64::MAX),
+            grant: Mutex::default(),
             report: Mutex::default(),
             cpu_us: AtomicU64::new(0),
         })
@@ -109,8 +114,7 @@ impl ShardHandle {
         inbox.push(input);
     }
 
-    /// Moves the whole backlog to `inputs`. Only the replica can refuse requests, so any fixed number per turn could
-    /// stay below the arrivals, and the inbox would grow without a bound.
+    /// Moves the whole backlog to `inputs`. The senders' credits bound it.
     pub fn take_inputs(&self, inputs: &mut Vec<ShardInput>) {
         inputs.append(&mut self.inbox.lock());
     }

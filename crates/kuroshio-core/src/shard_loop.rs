@@ -1,10 +1,12 @@
 //! The turns of one replica. Each takes all waiting inputs and then advances the replica once, so batches grow with the
 //! load.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use kuroshio_proto::{IncomingRequest, Now, ReplyAddress};
+use foldhash::fast::FixedState;
+use kuroshio_proto::{IncomingRequest, NodeId, Now, ReplyAddress, ShardReply};
 use kuroshio_replica::{Replica, ReplicaOutput, Watermark};
 use kuroshio_storage::StorageError;
 
@@ -17,6 +19,7 @@ const MAX_REPORT_AGE_US: u64 = 500_000;
 
 /// An open replica. The host runs one turn at a time, on any thread.
 pub struct ShardLoop {
+    node: NodeId,
     handle: Arc<ShardHandle>,
     replica: Replica,
     memory_share: Option<MemoryShare>,
@@ -25,12 +28,23 @@ pub struct ShardLoop {
     watermarks: Arc<WatermarkTable>,
     /// The requests of the current turn. They follow its other inputs, which may change the role.
     requests: Vec<Vec<(ReplyAddress, IncomingRequest)>>,
+    /// The requests without a reply. The replica answers each one, at the latest when its role ends.
+    held_addresses: HashSet<ReplyAddress, FixedState>,
     next_report_us: u64,
     next_deadline_us: u64,
 }
 
+/// Returns the replies with which `node` states that it does not hold the requests of `addresses`.
+pub(crate) fn build_missing_replies(
+    node: NodeId,
+    addresses: Vec<ReplyAddress>,
+) -> Vec<(ReplyAddress, ShardReply)> {
+    addresses.into_iter().map(|address| (address, ShardReply::NotLeader(Some(node)))).collect()
+}
+
 impl ShardLoop {
     pub(crate) fn new(
+        node: NodeId,
         handle: Arc<ShardHandle>,
         mut replica: Replica,
         memory_share: Option<MemoryShare>,
@@ -40,12 +54,14 @@ impl ShardLoop {
         replica.restore_watermark(&watermark);
         handle.publish_report(&replica);
         Self {
+            node,
             handle,
             replica,
             memory_share,
             watermark,
             watermarks,
             requests: Vec::new(),
+            held_addresses: HashSet::default(),
             next_report_us: 0,
             next_deadline_us: 0,
         }
@@ -86,7 +102,18 @@ impl ShardLoop {
         }
         for input in inputs.drain(..) {
             match input {
-                ShardInput::Requests(requests) => self.requests.push(requests),
+                ShardInput::Requests(arrival_us, mut requests) => {
+                    let wait_ms = (now.monotonic_us.saturating_sub(arrival_us) / 1000) as u32;
+                    for (address, request) in &mut requests {
+                        self.held_addresses.insert(*address);
+                        request.set_timeout_ms(request.timeout_ms.saturating_sub(wait_ms));
+                    }
+                    self.requests.push(requests)
+                }
+                ShardInput::RequestQuery(mut addresses) => {
+                    addresses.retain(|address| !self.held_addresses.contains(address));
+                    outputs.push(ReplicaOutput::Replies(build_missing_replies(self.node, addresses)));
+                }
                 ShardInput::Message(sender, message) => self.replica.handle_message(now, sender, message),
                 ShardInput::PeerDisconnected(peer) => self.replica.handle_peer_disconnected(now, peer),
                 ShardInput::LogDurable(write_id) => self.replica.handle_log_durable(now, write_id),
@@ -101,7 +128,14 @@ impl ShardLoop {
             }
         }
         self.submit_requests(now);
+        let first_index = outputs.len();
         self.replica.poll_outputs(now, outputs)?;
+        for output in &outputs[first_index..] {
+            if let ReplicaOutput::Replies(replies) = output {
+                replies.iter().for_each(|(address, _)| _ = self.held_addresses.remove(address));
+                *self.handle.grant.lock() = self.replica.get_grant();
+            }
+        }
         if self.replica.raise_watermark(&mut self.watermark) {
             self.watermarks.raise_watermark(self.handle.shard, &self.watermark);
         }

@@ -143,6 +143,7 @@ impl NodeCore {
         );
         self.update_all_routers(now, outputs, |router, _| {
             router.set_knows_removed_nodes(view.is_from_catalog);
+            router.set_cluster_version(topology.cluster_version.active);
             router.configure_read_offload(self.config.read_offload, read_replica_candidates.clone());
             warm_peers = topology.configure_router(self.config.node, router);
         });
@@ -211,7 +212,7 @@ impl NodeCore {
         let mut replica = Replica::open(config, founders, &peers, recovered, store, log_reader, budget, now)?;
         replica.set_catalog_view(view.build_catalog_view(handle.shard));
         let memory_share = self.replica_memory.clone().map(MemoryShare::new);
-        Ok(ShardLoop::new(handle, replica, memory_share, self.watermarks.clone()))
+        Ok(ShardLoop::new(self.config.node, handle, replica, memory_share, self.watermarks.clone()))
     }
 
     /// Closes a removed replica. Its last records must be in the log's queue, because a successor may open at once.

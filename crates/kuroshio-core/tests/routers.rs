@@ -98,7 +98,7 @@ fn only_tenant_commits_and_reads_are_recorded_with_their_status() {
         core.handle_messages(
             now,
             NodeId::new(RegionId(2), 0),
-            vec![encode_reply(token, reply)],
+            vec![encode_reply(token, reply, None)],
             &mut outputs,
         );
     }

@@ -190,6 +190,9 @@ pub struct TestingConfig {
     /// paused node stays a voter. It is unset because a dead voter blocks the restart of another one; set it only in tests
     /// (`journal/bugs/fixed/paused-voter-is-removed-in-disk-tests.md`).
     pub member_timeout_ms: Option<u32>,
+    /// Raises the credits of an idle flow, so that a leader that answers nothing still gets that many requests. It is 0 because such
+    /// a leader then collapses under many senders; set it only in tests of speculation (`journal/decisions/credits.md`).
+    pub min_credit_allowance: u16,
     /// The delay and loss of packets to other regions.
     pub network: Option<Emulation>,
 }

@@ -34,14 +34,8 @@ const ROUND_THREAD_COUNTS: (usize, usize) = (4, 8);
 const PERIOD: Duration = Duration::from_millis(100);
 const MAX_PERIOD_CPU_TIME: Duration = Duration::from_millis(25);
 /// The pipelines bound the number of jobs, and each must run.
-const ITEM_LIMITS: ItemLimits = ItemLimits {
-    cost_us: 20,
-    size_bytes: 0,
-    deadline_us: u64::MAX,
-    is_refusable: false,
-    holder: None,
-    source: 0,
-};
+const ITEM_LIMITS: ItemLimits =
+    ItemLimits { cost_us: 20, size_bytes: 0, deadline_us: u64::MAX, holder: None, source: 0 };
 const LOOKUP_COST_US: u32 = 20;
 /// The lookups of one round, which take about 1 ms to start.
 const MAX_ROUND_LOOKUP_COUNT: u32 = 64;

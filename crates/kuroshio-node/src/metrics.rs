@@ -179,7 +179,7 @@ fn register_shard_metrics(registry: &mut Registry, node: &Node) {
         add_counter "replica_slow_transfers" "Transfers of the leadership because this node was slow" = report.metrics.slow_transfer_count;
         add_counter "replica_liveness_probes" "Probes of a leader or follower whose messages had stopped" = report.metrics.liveness_probe_count;
         add_counter "replica_stalls" "Epochs ended by a stalled stage or disk" = report.metrics.stall_count;
-        add_counter "replica_shed_requests" "Requests refused after waiting for the leader" = report.metrics.shed_request_count;
+        add_counter "replica_shed_requests" "Requests that expired while waiting for the leader" = report.metrics.shed_request_count;
         add_counter "replica_follower_reads" "Reads and feed requests that a follower answered" = report.metrics.follower_read_count;
         add_counter "replica_confirmed_follower_reads" "Reads that a follower answered after a read index" = report.metrics.confirmed_follower_read_count;
         add_counter "replica_redirected_follower_reads" "Reads and feed requests that a follower left to the leader" = report.metrics.redirected_follower_read_count;
@@ -236,7 +236,8 @@ fn register_network_metrics(registry: &mut Registry, node: &Node) {
         add_counter "router_retransmissions" "Requests sent again" = router.retransmitted_count;
         add_counter "router_hedged_requests" "Requests copied from a late relay to another" = router.hedged_count;
         add_counter "router_refusals" "Requests refused for lack of memory" = router.refused_count;
-        add_counter "router_shed_requests" "Requests refused because earlier ones were queueing" = router.shed_count;
+        add_counter "router_shed_requests" "Requests that got no credit before their deadline" = router.shed_count;
+        add_counter "router_queued_requests" "Requests that waited for a credit" = router.queued_count;
         add_counter "router_timeouts" "Requests that reached their deadline" = router.timeout_count;
         add_gauge "router_pending_requests" "Requests without a result" = router.pending_count;
     });

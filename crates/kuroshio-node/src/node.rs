@@ -282,7 +282,11 @@ fn build_core_config(
     let buffer_config = build_buffer_config(&config.placement);
     let member_timeout_us = config.testing.member_timeout_ms.map(|ms| u64::from(ms) * 1000);
     CoreConfig {
-        router: RouterConfig { max_pending_bytes: memory.router_bytes, ..config.routing },
+        router: RouterConfig {
+            max_pending_bytes: memory.router_bytes,
+            min_allowance: config.testing.min_credit_allowance.into(),
+            ..config.routing
+        },
         read_offload: config.read_offload,
         router_count: config.worker_thread_count.try_into().unwrap_or(NonZeroU8::MAX),
         replica_memory_bytes: Some(memory.replica_bytes),

@@ -61,7 +61,7 @@ async fn run_turns(
         node.ticker.wait_for_turn_phase().await;
         handle.take_inputs(&mut inputs);
         for input in &inputs {
-            if let ShardInput::Requests(requests) = input {
+            if let ShardInput::Requests(_, requests) = input {
                 record_requests(requests.len());
             }
         }

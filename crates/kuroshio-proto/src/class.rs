@@ -1,10 +1,10 @@
-//! The classes by which routers and schedulers treat a request without decoding it.
+//! The classes by which routers and schedulers treat a request without decoding it, and the grants that bound its sender.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{DatabaseId, Operation};
 
-/// The kind of work that a request causes. The classes of one database wait, and are refused, separately.
+/// The kind of work that a request causes. The classes of one database wait separately.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RequestClass {
     /// A commit.
@@ -17,7 +17,7 @@ pub enum RequestClass {
     EventualRead,
     /// A poll of the change feed.
     Feed,
-    /// Any other operation, and every operation on a system database. An overload does not refuse it.
+    /// Any other operation, and every operation on a system database. It has reserved credits.
     Control,
 }
 
@@ -58,5 +58,29 @@ impl RequestClass {
             | Operation::Checkpoint(_)
             | Operation::Forwarded { .. } => Self::Control,
         }
+    }
+}
+
+/// The *target delay* that a leader's result grants: the sender may have as many requests in flight as it gets answered in that time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    target_delay_ms: u16,
+}
+
+impl Grant {
+    /// The delay of the leader's queues. A shorter one would shrink the batches of a saturated leader.
+    const QUEUE_DELAY_US: u64 = 100_000;
+    /// Bounds the backlog that a stall of the log can attract.
+    const MAX_COMMIT_LATENCY_US: u64 = 1_000_000;
+
+    /// Returns the grant of a leader whose entries commit in `latency_us`. A bundle may also wait for the previous entry.
+    pub fn from_commit_latency(latency_us: u64) -> Self {
+        let target_delay_us = Self::QUEUE_DELAY_US + 2 * latency_us.min(Self::MAX_COMMIT_LATENCY_US);
+        Self { target_delay_ms: (target_delay_us / 1000) as u16 }
+    }
+
+    /// Returns the target delay.
+    pub fn get_target_delay_us(self) -> u64 {
+        u64::from(self.target_delay_ms) * 1000
     }
 }

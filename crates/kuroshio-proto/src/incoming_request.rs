@@ -42,6 +42,11 @@ impl IncomingRequest {
     /// The number of requests by which a loop should call [`Self::prefetch_operation`] ahead of their use.
     pub const PREFETCH_DISTANCE: usize = 4;
 
+    /// Sets the time that remains until the deadline, after a wait.
+    pub fn set_timeout_ms(&mut self, timeout_ms: u32) {
+        self.request.timeout_ms = timeout_ms;
+    }
+
     /// Decodes the commits among `requests` on the calling thread, so that the leader's loop need not. That loop reports any
     /// error.
     ///

@@ -47,7 +47,7 @@ mod validation;
 mod value;
 
 pub use bundle::*;
-pub use class::{Flow, RequestClass};
+pub use class::{Flow, Grant, RequestClass};
 pub use commit_read::*;
 pub use decimal::{add_json_numbers, are_json_numbers_ordered};
 pub use erasure::Erasure;

@@ -54,6 +54,8 @@ pub(crate) struct Leader {
     /// The log indexes of the pipeline's entries, at first with the time of their proposal.
     uncommitted_indexes: VecDeque<(u64, u64)>,
     unapplied_indexes: VecDeque<u64>,
+    /// The time from the proposal of the latest committed entry to its commit.
+    pub commit_latency_us: u64,
     /// The result of `is_quorum_lagging` at the last heartbeat.
     was_quorum_lagging: bool,
     /// While the pipeline refuses growth, the index after which its entries count as removals.
@@ -97,6 +99,7 @@ impl Leader {
             pipeline: None,
             uncommitted_indexes: VecDeque::new(),
             unapplied_indexes: VecDeque::new(),
+            commit_latency_us: context.config.timing.round_trip_us,
             was_quorum_lagging: false,
             last_growth_index: None,
             withheld_since_us: None,
@@ -166,6 +169,15 @@ impl Leader {
         self.is_writer_paused = is_paused;
     }
 
+    /// Returns the part of the commit latency that the network, the disks and this node's run queue explain. The rest is
+    /// a backlog of the log, which a larger grant would lengthen for all databases of the shard.
+    pub fn estimate_base_latency_us(&self, context: &Context) -> u64 {
+        let speed = context.config.node_speed.get_speed();
+        let sync_us = self.peers.values().map(|peer| peer.speed.sync_us).fold(speed.sync_us, Option::max);
+        let base_us = u64::from(sync_us.unwrap_or(0)) + u64::from(speed.delay_us);
+        self.commit_latency_us.min(context.config.timing.round_trip_us + base_us)
+    }
+
     /// Opens the pipeline's output gate up to the commit index.
     pub fn report_committed_entries(&mut self, context: &Context) {
         let Some(pipeline) = &mut self.pipeline else { return };
@@ -173,9 +185,9 @@ impl Leader {
         while let Some((index, proposed_us)) =
             self.uncommitted_indexes.pop_front_if(|(index, _)| *index <= commit_index)
         {
-            let latency_us =
-                (context.clock.time_us - proposed_us).saturating_sub(context.config.timing.round_trip_us);
-            context.report_latency(latency_us);
+            self.commit_latency_us = context.clock.time_us - proposed_us;
+            context
+                .report_latency(self.commit_latency_us.saturating_sub(context.config.timing.round_trip_us));
             let entry_term = context.raft.store().get_position(index).map(|position| position.term);
             assert_eq!(entry_term, Some(self.term), "the committed entry {index} must be of this epoch");
             self.unapplied_indexes.push_back(index);

@@ -4,7 +4,7 @@ use kuroshio_proto::NodeId;
 use smallvec::SmallVec;
 
 /// The receiver of a transmission.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Hop {
     /// The node's replica answers the request itself.
     Replica(NodeId),

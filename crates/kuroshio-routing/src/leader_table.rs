@@ -1,11 +1,10 @@
 //! A router's cache of the members and the leader of each shard. A stale entry costs time only.
 
-use kuroshio_proto::{NodeId, RegionId, RequestClass, ShardId};
+use kuroshio_proto::{Grant, NodeId, RegionId, ShardId};
 
 use crate::DeterministicMap;
 use crate::message::GroupView;
 use crate::path_table::ShardPaths;
-use crate::router::DeferredBacklog;
 
 /// The duration of queries without a result after which a leader of an earlier term is accepted.
 const TERM_TIMEOUT_US: u64 = 1_000_000;
@@ -24,13 +23,16 @@ pub(crate) struct ShardState {
     term: u64,
     /// The view of this node's own replica.
     pub local_view: Option<GroupView>,
-    /// The time at which the leader last answered a request.
+    /// The time at which the leader last answered a request or a query.
     pub last_reply_us: u64,
     /// The earliest time of the next `QueryGroup`.
     pub next_query_us: u64,
     /// The time of the first `QueryGroup` since the leader last answered or changed.
     pub first_query_us: Option<u64>,
-    pub deferred_backlogs: DeterministicMap<RequestClass, DeferredBacklog>,
+    /// The slow members, each with the earliest time of its next `QueryGroup`.
+    paced_members: Vec<(NodeId, u64)>,
+    /// The grant of the latest result that had one.
+    pub grant: Option<Grant>,
     pub paths: ShardPaths,
 }
 
@@ -49,6 +51,14 @@ impl ShardState {
     pub fn list_query_targets(&self) -> Vec<NodeId> {
         let other_nodes = self.configured_members.iter().filter(|node| !self.members.contains(node));
         self.members.iter().chain(other_nodes).copied().collect()
+    }
+
+    /// Records a query to `member`, which starts a pause of `pacing_us`, unless a pause lasts. Returns whether it did.
+    pub fn try_record_query(&mut self, now_us: u64, member: NodeId, pacing_us: u64) -> bool {
+        self.paced_members.retain(|&(_, end_us)| now_us < end_us);
+        let is_due = self.paced_members.iter().all(|&(other, _)| other != member);
+        self.paced_members.extend(is_due.then_some((member, now_us + pacing_us)));
+        is_due
     }
 
     /// Returns `first_query_us` if the queries have continued until `now_us`.

@@ -5,6 +5,7 @@
 //! chooses the next hop of each transmission. A router in the home region, or on a node with a replica, sends the
 //! request directly to the leader. It holds requests while the shard has no leader, and sends them to the new
 //! leader in arrival order. A request for a database that has moved is forwarded, never returned.
+//! Each transmission needs a credit of its receiver, and waits in this router until it has one.
 //!
 //! Routing affects only latency. Every operation is idempotent, so a router may repeat any request, and the
 //! only answers that it originates are `unknown`.

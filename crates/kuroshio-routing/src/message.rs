@@ -4,7 +4,7 @@ use bytes::Bytes;
 use kuroshio_proto::codec;
 use kuroshio_proto::limits::{RESERVED_FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
 use kuroshio_proto::{
-    Forwarding, MessagePriority, NodeId, RegionId, Route, ShardId, ShardReply, ShardRequest,
+    Forwarding, Grant, MessagePriority, NodeId, RegionId, Route, ShardId, ShardReply, ShardRequest,
 };
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +13,7 @@ use crate::read_planner::{PlannedReplica, ReadReport};
 
 /// The bits of a token from this one on are the index of its router, on a node with several.
 pub const TOKEN_INDEX_SHIFT: u32 = 56;
-/// An upper bound on the size of every header but `Group` and `ReadServers`.
+/// An upper bound on the size of every header without a list.
 const HEADER_CAPACITY_BYTES: usize = 72;
 /// The size above which a request that waits by design is a bulk transfer.
 const BULK_REQUEST_BYTES: usize = 128 * 1024;
@@ -111,9 +111,25 @@ pub(crate) enum Header {
     },
     /// The sender's process ends soon. Until then it relays requests.
     Stopping,
+    /// `Done` with the leader's grant. From cluster version 9.
+    DoneWithGrant {
+        token: u64,
+        report: Option<RelayReport>,
+        grant: Grant,
+    },
+    /// Names overdue requests. The receiver answers each one that it does not hold with a `NotLeader` that names itself, and the
+    /// sender then repeats it. From cluster version 9.
+    QueryRequests(ShardId, Vec<u64>),
 }
 
 impl Header {
+    pub fn from_result(token: u64, report: Option<RelayReport>, grant: Option<Grant>) -> Self {
+        match grant {
+            Some(grant) => Self::DoneWithGrant { token, report, grant },
+            None => Self::Done { token, report },
+        }
+    }
+
     pub fn encode_message(&self, payload: &[u8]) -> Bytes {
         let mut message = Vec::with_capacity(HEADER_CAPACITY_BYTES + payload.len());
         codec::encode_into(&Envelope::Router(self), &mut message);
@@ -189,8 +205,9 @@ impl RouterMessage {
             Header::Request { request: ShardRequest { route, .. }, .. }
             | Header::ReadReport(route, _)
             | Header::ReadServers(route, _) => Subject::Shard(route.shard),
-            Header::QueryGroup(shard) => Subject::Shard(shard),
+            Header::QueryGroup(shard) | Header::QueryRequests(shard, _) => Subject::Shard(shard),
             Header::Done { token, .. }
+            | Header::DoneWithGrant { token, .. }
             | Header::NotLeader { token, .. }
             | Header::Moved { token, .. }
             | Header::Acknowledgment { token }
@@ -229,17 +246,19 @@ impl MessageId {
     pub fn matches_message(self, message: &[u8]) -> bool {
         match codec::decode_prefix(message) {
             Ok((Envelope::Router(Header::Request { token, .. }), _)) => self == Self::Request(token),
-            Ok((Envelope::Router(Header::Done { token, .. }), _)) => self == Self::Result(token),
+            Ok((Envelope::Router(Header::Done { token, .. } | Header::DoneWithGrant { token, .. }), _)) => {
+                self == Self::Result(token)
+            }
             _ => false,
         }
     }
 }
 
 /// Returns the message that carries a replica's `reply` to the router of another node.
-pub fn encode_reply(token: u64, reply: &ShardReply) -> Bytes {
+pub fn encode_reply(token: u64, reply: &ShardReply, grant: Option<Grant>) -> Bytes {
     let (header, payload) = match *reply {
         ShardReply::Done(ref result) | ShardReply::DoneInPlace { ref result, .. } => {
-            (Header::Done { token, report: None }, &result[..])
+            (Header::from_result(token, None, grant), &result[..])
         }
         ShardReply::NotLeader(leader) => (Header::NotLeader { token, leader }, &[][..]),
         ShardReply::Moved(forwarding) => (Header::Moved { token, forwarding }, &[][..]),
@@ -248,12 +267,17 @@ pub fn encode_reply(token: u64, reply: &ShardReply) -> Bytes {
 }
 
 /// Like [`encode_reply`], and takes the result of a `DoneInPlace`. Its reservation stays in `reply`.
-pub fn take_reply_message(shard: ShardId, token: u64, reply: &mut ShardReply) -> OutgoingMessage {
+pub fn take_reply_message(
+    shard: ShardId,
+    token: u64,
+    reply: &mut ShardReply,
+    grant: Option<Grant>,
+) -> OutgoingMessage {
     let content = match reply {
         ShardReply::DoneInPlace { result, .. } => {
-            Header::Done { token, report: None }.prepend_to(std::mem::take(result))
+            Header::from_result(token, None, grant).prepend_to(std::mem::take(result))
         }
-        _ => encode_reply(token, reply),
+        _ => encode_reply(token, reply, grant),
     };
     OutgoingMessage::from_result(shard, content)
 }

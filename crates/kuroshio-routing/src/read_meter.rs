@@ -1,7 +1,6 @@
 //! Estimates the CPU time that the reads of each database cost their server, from the results that pass one router.
 //!
-//! Results are sampled in proportion to their size, so an ordinary read costs one addition here. A refused read counts as an average
-//! answered one, because a saturated server answers only a part of the load.
+//! Results are sampled in proportion to their size, so an ordinary read costs one addition here.
 
 use kuroshio_proto::{Response, Route, ShardRequest};
 
@@ -19,31 +18,14 @@ const ROWS_PER_RANK: u64 = 100;
 const MAX_DECODED_BYTES: usize = 16 << 10;
 /// The samples per interval of a database whose work is just worth a report.
 const MIN_SAMPLE_COUNT: u64 = 4;
-/// Refusals multiply the work by at most this factor, because each retry of a read is refused again.
-const MAX_REFUSAL_FACTOR: u64 = 4;
-
-/// The reads of one database in the current interval.
-#[derive(Default)]
-struct ReadTotals {
-    work_us: u64,
-    /// The answered reads for which the samples stand.
-    answer_count: u64,
-    refusal_count: u64,
-}
-
-impl ReadTotals {
-    fn estimate_offered_work_us(&self) -> u64 {
-        let read_count = (self.answer_count + self.refusal_count).min(MAX_REFUSAL_FACTOR * self.answer_count);
-        self.work_us * read_count / self.answer_count
-    }
-}
 
 #[derive(Default)]
 pub(crate) struct ReadMeter {
     sample_interval_us: u64,
     unsampled_us: u64,
     interval_start_us: u64,
-    totals: DeterministicMap<Route, ReadTotals>,
+    /// The work of each database in the current interval.
+    totals_us: DeterministicMap<Route, u64>,
 }
 
 /// Returns the rows that were returned, counted or ranked for the encoded `result`.
@@ -71,24 +53,13 @@ impl ReadMeter {
         }
         let remainder_us = self.unsampled_us.checked_rem(self.sample_interval_us).unwrap_or(0);
         let sampled_us = std::mem::replace(&mut self.unsampled_us, remainder_us) - remainder_us;
-        let totals = self.totals.entry(request.route).or_default();
-        totals.work_us += sampled_us * (cost_us + count_rows(result) * ROW_COST_US) / cost_us;
-        totals.answer_count += sampled_us.div_ceil(cost_us);
+        *self.totals_us.entry(request.route).or_default() +=
+            sampled_us * (cost_us + count_rows(result) * ROW_COST_US) / cost_us;
         let elapsed_us = now_us - self.interval_start_us;
         if elapsed_us < READ_REPORT_INTERVAL_US {
             return Vec::new();
         }
         self.interval_start_us = now_us;
-        let totals = self.totals.drain();
-        totals
-            .map(|(route, totals)| (route, totals.estimate_offered_work_us() * 1_000_000 / elapsed_us))
-            .collect()
-    }
-
-    /// Adds one refused read, if its database has a sample in this interval.
-    pub fn record_refusal(&mut self, route: Route) {
-        if let Some(totals) = self.totals.get_mut(&route) {
-            totals.refusal_count += 1;
-        }
+        self.totals_us.drain().map(|(route, work_us)| (route, work_us * 1_000_000 / elapsed_us)).collect()
     }
 }

@@ -19,9 +19,6 @@ struct Region {
     /// The nodes whose replicas answer nothing, while their routers work.
     stalled_nodes: BTreeSet<NodeId>,
     refusing_nodes: BTreeSet<NodeId>,
-    /// Each node refuses this many reads as `Overloaded` for each that it answers.
-    refusals_per_answer: u64,
-    attempt_count: u64,
     /// The number of rows that each read counts.
     row_count: u32,
     /// The time at which each node was last told to keep a read replica.
@@ -60,10 +57,6 @@ impl Region {
         if self.refusing_nodes.contains(&node) || (node != LEADER && !request.allows_follower) {
             return ShardReply::NotLeader(Some(LEADER));
         }
-        self.attempt_count += 1;
-        if !self.attempt_count.is_multiple_of(self.refusals_per_answer + 1) {
-            return ShardReply::from_result(&Err(Unknown::new(UnknownReason::Overloaded, "injected").into()));
-        }
         *self.answer_counts.entry(node).or_default() += 1;
         let token = RangeToken { range: KeyRange::from_prefix(&Key::default()), digest: [0; 16] };
         let ranges = vec![RangeResult { entries: Vec::new(), count: self.row_count, remainder: None, token }];
@@ -85,15 +78,11 @@ impl Region {
                 if !self.stalled_nodes.contains(&node) =>
             {
                 let reply = self.answer_read(node, &request);
-                self.deliver_message(node, address.node, encode_reply(address.token, &reply));
+                self.deliver_message(node, address.node, encode_reply(address.token, &reply, None));
             }
             RouterOutput::KeepReadReplica(_) => _ = self.replica_times_us.insert(node, self.now.monotonic_us),
-            RouterOutput::Result(start_us, result, _) => {
-                assert!(
-                    is_ok_result(&result) || self.refusals_per_answer > 0,
-                    "result is {:?}",
-                    decode_result(&result)
-                );
+            RouterOutput::Result(start_us, result) => {
+                assert!(is_ok_result(&result), "result is {:?}", decode_result(&result));
                 self.latencies_us.push(self.now.monotonic_us - start_us);
             }
             _ => {}
@@ -250,17 +239,6 @@ fn stalled_follower_delays_few_reads_and_the_leader_replaces_all_stalled_ones() 
     assert_eq!(region.run_reads(GATEWAY, 300, 20_000), [LEADER]);
     assert!(region.latencies_us.len() > 19_500, "result_count is {}", region.latencies_us.len());
     assert!(region.latencies_us.iter().all(|&latency_us| latency_us < 500_000));
-}
-
-#[test]
-fn refused_reads_count_as_work_up_to_a_limit() {
-    let count_replicas = |refusals_per_answer| {
-        let mut region = Region { refusals_per_answer, ..Region::new(14) };
-        region.run_reads(GATEWAY, 700, 4000);
-        region.list_read_replicas().len()
-    };
-    // With 2, the answered reads alone call for 1 read replica. A refused read is sent again, and may count twice.
-    assert_eq!([0, 2, 50].map(count_replicas), [3, 4, 0]);
 }
 
 #[test]

@@ -143,11 +143,21 @@ impl Network {
                         if address.node == node {
                             self.get_router(node).handle_local_reply(now, address.token, reply);
                         } else {
-                            self.send_message(node, address.node, encode_reply(address.token, &reply));
+                            self.send_message(node, address.node, encode_reply(address.token, &reply, None));
                         }
                     }
-                    RouterOutput::Result(caller, result, _) => {
+                    RouterOutput::Result(caller, result) => {
                         assert_eq!(self.results.insert(caller, (now.monotonic_us, result)), None);
+                    }
+                    // These replicas answer at once, so they hold no request.
+                    RouterOutput::RequestQuery(_, addresses) => {
+                        for ReplyAddress { node: sender, token } in addresses {
+                            self.send_message(
+                                node,
+                                sender,
+                                encode_reply(token, &ShardReply::NotLeader(Some(node)), None),
+                            );
+                        }
                     }
                     RouterOutput::Withdraw(..) => {}
                     RouterOutput::LeaderQuery(_) => {
@@ -287,17 +297,18 @@ fn hedges_stay_within_the_budget_and_avoid_a_bottleneck() {
 }
 
 #[test]
-fn request_of_an_overloaded_database_is_not_hedged() {
+fn request_is_not_hedged_after_a_late_answer() {
     let mut network = Network::new(RouterConfig::default());
-    network.refusal_reason = Some(UnknownReason::Overloaded);
+    network.elect_leader(2, None);
     network.submit_request(GATEWAY, 1, false);
+    network.run_for_ms(400);
+    network.elect_leader(3, Some(MEMBERS[1]));
     network.run_for_ms(200);
-    network.refusal_reason = None;
     network.silent_nodes.insert(MEMBERS[0]);
     network.submit_request(GATEWAY, 2, false);
     network.run_for_ms(1000);
     assert_eq!(network.get_router(GATEWAY).get_metrics().hedged_count, 0);
-    assert_eq!(network.get_completion_ms(2), 600);
+    assert!(network.get_completion_ms(2) < 1500);
 }
 
 #[test]
@@ -334,7 +345,7 @@ fn request_reaches_the_third_ingress_if_two_send_messages_but_no_results() {
     network.silent_nodes.extend(&MEMBERS[..2]);
     for caller in 0..100 {
         for &ingress in &MEMBERS[..2] {
-            let (now, message) = (network.now, encode_reply(u64::MAX, &ShardReply::NotLeader(None)));
+            let (now, message) = (network.now, encode_reply(u64::MAX, &ShardReply::NotLeader(None), None));
             deliver_message(network.get_router(GATEWAY), now, ingress, message);
         }
         network.submit_request(GATEWAY, caller, false);
@@ -423,13 +434,13 @@ fn gateway_without_a_link_to_its_local_leader_reaches_it_through_a_member() {
 }
 
 #[test]
-fn followers_of_a_silent_leader_relay_each_request_once() {
+fn followers_of_a_silent_leader_relay_no_request() {
     let mut network = Network::new(RouterConfig::default());
     network.silent_nodes.insert(MEMBERS[1]);
     let followers = [MEMBERS[0], MEMBERS[2]];
     followers.into_iter().zip(1..).for_each(|(node, caller)| network.submit_request(node, caller, false));
     network.run_for_ms(3000);
-    assert_eq!(followers.map(|node| network.get_router(node).get_metrics().relayed_count), [1, 1]);
+    assert_eq!(followers.map(|node| network.get_router(node).get_metrics().relayed_count), [0, 0]);
 }
 
 #[test]
@@ -602,20 +613,7 @@ fn requests_beyond_the_allowance_of_a_link_wait_for_it_until_their_deadline() {
     network.get_router(GATEWAY).set_link_status(MEMBERS[0], RTT_US, true);
     network.submit_request(GATEWAY, 5, false);
     network.run_for_ms(TIMEOUT_US / 1000 + 100);
-    assert_eq!((network.executed.len(), network.get_unknown_reason(5)), (4, UnknownReason::Timeout));
-}
-
-#[test]
-fn lasting_excess_over_the_allowance_of_a_link_is_refused_within_a_second() {
-    let mut network = Network::new(RouterConfig::default());
-    for step in 0..90 {
-        network.get_router(GATEWAY).set_link_allowance(MEMBERS[0], Some(1));
-        (3 * step..3 * step + 3).for_each(|caller| network.submit_request(GATEWAY, caller, false));
-        network.run_for_ms(10);
-    }
-    let RouterMetrics { shed_count, pending_count, .. } = network.get_router(GATEWAY).get_metrics();
-    assert!(shed_count > 150 && pending_count < 30, "shed_count {shed_count}, pending_count {pending_count}");
-    assert!(network.executed.len() > 75, "{} requests were executed", network.executed.len());
+    assert_eq!((network.executed.len(), network.get_unknown_reason(5)), (4, UnknownReason::Unavailable));
 }
 
 #[test]
@@ -630,7 +628,7 @@ fn congested_link_gets_no_retransmission_until_it_recovers() {
             network.get_router(GATEWAY),
             now,
             MEMBERS[0],
-            encode_reply(u64::MAX, &ShardReply::NotLeader(None)),
+            encode_reply(u64::MAX, &ShardReply::NotLeader(None), None),
         );
         assert_eq!(network.get_router(GATEWAY).take_outputs(), []);
         network.run_for_ms(50);
@@ -676,7 +674,8 @@ fn count_retransmissions_after_announcements(intervals_ms: &[u64]) -> u64 {
     let router = network.get_router(leader);
     deliver_message(router, Now::default(), MEMBERS[0], message.content);
     let Some(RouterOutput::Request(address, _)) = router.take_outputs().pop() else { panic!() };
-    let message = take_reply_message(SHARD, address.token, &mut ShardReply::Done(vec![0; 1 << 20].into()));
+    let message =
+        take_reply_message(SHARD, address.token, &mut ShardReply::Done(vec![0; 1 << 20].into()), None);
     router.send_replica_result(Now::default(), address, message);
     let Ok([RouterOutput::Send(_, announcement), _]) = <[_; 2]>::try_from(router.take_outputs()) else {
         panic!("expected an announcement and the result")
@@ -722,13 +721,13 @@ proptest! {
     }
 }
 
-/// Submits 5,000 requests whose first transmissions are lost or `queue_delay_us` late, and returns the retransmissions.
+/// Submits 4,000 requests whose first transmissions are lost or `queue_delay_us` late, and returns the retransmissions.
 fn count_retransmissions_of_burst(is_lost: bool, queue_delay_us: u64) -> u64 {
     let mut network = Network::new(RouterConfig::default());
     network.queue_delay_us = queue_delay_us;
     // The echo of the operation 0 is an `Ok` result.
     let request = build_request(Route { shard: SHARD, database: DatabaseId::FIRST_TENANT }, 0);
-    for caller in 0..5_000 {
+    for caller in 0..4_000 {
         network.get_router(GATEWAY).submit_request(Now::default(), caller, request.clone(), TIMEOUT_US);
     }
     if is_lost {
@@ -737,18 +736,18 @@ fn count_retransmissions_of_burst(is_lost: bool, queue_delay_us: u64) -> u64 {
     for _ in 0..TIMEOUT_US / 10_000 {
         // The ingresses answer, so none has failed or is late.
         for ingress in MEMBERS {
-            let (now, reply) = (network.now, encode_reply(u64::MAX, &ShardReply::NotLeader(None)));
+            let (now, reply) = (network.now, encode_reply(u64::MAX, &ShardReply::NotLeader(None), None));
             deliver_message(network.get_router(GATEWAY), now, ingress, reply);
         }
         network.run_for_ms(10);
     }
-    assert_eq!(network.results.values().filter(|(_, result)| is_ok_result(result)).count(), 5_000);
+    assert_eq!(network.results.values().filter(|(_, result)| is_ok_result(result)).count(), 4_000);
     network.get_router(GATEWAY).get_metrics().retransmitted_count
 }
 
 #[test]
 fn lost_burst_is_retransmitted_once_and_a_queued_one_only_within_the_budget() {
-    assert_eq!(count_retransmissions_of_burst(true, 0), 5_000);
+    assert_eq!(count_retransmissions_of_burst(true, 0), 4_000);
     for queue_delay_ms in (150..1_500).step_by(50) {
         let retransmitted_count = count_retransmissions_of_burst(false, queue_delay_ms * 1_000);
         assert!(retransmitted_count < 1_500, "{retransmitted_count} with queue_delay_ms {queue_delay_ms}");

@@ -64,7 +64,7 @@ fn answer_request(leader: &mut Router<bool>, request: &Bytes, result_bytes: usiz
         panic!("expected an execution")
     };
     let message =
-        take_reply_message(SHARD, address.token, &mut ShardReply::Done(vec![0; result_bytes].into()));
+        take_reply_message(SHARD, address.token, &mut ShardReply::Done(vec![0; result_bytes].into()), None);
     leader.send_replica_result(Now::default(), address, message);
     take_messages(leader)
 }
@@ -113,7 +113,7 @@ fn request_outlives_its_deadline_only_if_its_transfer_has_begun() {
         for monotonic_us in (0..TIMEOUT_US + 200_000).step_by(10_000) {
             let now = Now { monotonic_us, ..Now::default() };
             let Ok(Message::Router(message)) =
-                decode_message(encode_reply(u64::MAX, &ShardReply::NotLeader(None)))
+                decode_message(encode_reply(u64::MAX, &ShardReply::NotLeader(None), None))
             else {
                 panic!("expected a router message")
             };
@@ -134,8 +134,8 @@ fn largest_result_becomes_a_message_in_its_own_buffer() {
     buffer.reserve_exact(64);
     let buffer_pointer = buffer.as_ptr();
     let mut reply = ShardReply::DoneInPlace { result: buffer.into(), reservation: Default::default() };
-    let expected = encode_reply(7, &reply);
-    let message = take_reply_message(SHARD, 7, &mut reply).content;
+    let expected = encode_reply(7, &reply, None);
+    let message = take_reply_message(SHARD, 7, &mut reply, None).content;
     assert!(message == expected, "the message differs from that of encode_reply");
     assert_eq!(message.as_ptr(), buffer_pointer);
 }
@@ -214,7 +214,7 @@ fn repeat_discarded_commit(second_reply: ShardReply) -> Vec<Bytes> {
         let message = take_messages(&mut ingress).pop().unwrap();
         deliver_message(gateway, LEADER, &message);
         let results = gateway.take_outputs().into_iter().filter_map(|output| match output {
-            RouterOutput::Result(_, result, _) => Some(result),
+            RouterOutput::Result(_, result) => Some(result),
             _ => None,
         });
         (message.len(), Vec::from_iter(results))
@@ -225,7 +225,7 @@ fn repeat_discarded_commit(second_reply: ShardReply) -> Vec<Bytes> {
     let (message_bytes, results) = relay_commit(&mut gateway, ShardReply::Done(vec![0; 1 << 20].into()));
     assert!(message_bytes < 1000 && results.is_empty(), "message_bytes is {message_bytes}");
     drop(unsent_results);
-    gateway.handle_timeout(Now { monotonic_us: 30_000, ..Now::default() });
+    gateway.handle_timeout(Now { monotonic_us: 100_000, ..Now::default() });
     relay_commit(&mut gateway, second_reply).1
 }
 
@@ -272,7 +272,7 @@ fn growing_backlog_of_discarded_outcomes_ends_no_commit() {
             .iter()
             .for_each(|message| deliver_message_at(now, &mut gateway, LEADER, message));
         for output in gateway.take_outputs() {
-            if let RouterOutput::Result(_, result, _) = output {
+            if let RouterOutput::Result(_, result) = output {
                 assert_eq!(result.len(), 1, "a commit ended at {now:?} with {:?}", decode_result(&result));
                 answer_count += 1;
             }

@@ -65,7 +65,6 @@ impl FeedShare {
                 cost_us: cost_us as u32,
                 size_bytes: 0,
                 deadline_us: u64::MAX,
-                is_refusable: false,
                 holder,
                 source: 0,
             };

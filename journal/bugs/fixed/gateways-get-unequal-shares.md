@@ -32,7 +32,7 @@ Seeds 0 to 47 have no error. The ratio of the shares is at most 1.4 in 47 of the
 
 **Cost.** A node that relays for many gateways gets one turn. Callers with a fixed concurrency keep a longer queue at the leader, and a path that lengthens under their limit can cost them 15% of the rate.
 
-**What remains.** [The shares of commits](../open/leader-gateway-gets-more-commits.md).
+**What remains.** [The shares of commits](../fixed/leader-gateway-gets-more-commits.md).
 
 **Tests.** The scenario above, now with 28 runs, `gateways_with_equal_callers_get_similar_shares`, `refused_request_keeps_its_position_in_a_constant_backlog`,
 `backlog_does_not_keep_a_limit_on_a_longer_path` and `sources_of_a_flow_take_turns_and_only_the_late_one_is_refused`.

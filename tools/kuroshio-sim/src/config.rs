@@ -180,6 +180,7 @@ impl SimulationConfig {
         config.replica = draw_replica_config(config.replica, random);
         Self {
             router: RouterConfig {
+                min_allowance: 0,
                 ingress_count: random.random_range(1..=3),
                 prefers_leader: random.random(),
                 max_pending_bytes: random.choose_value(&[8 << 10, 256 << 20, 256 << 20]),

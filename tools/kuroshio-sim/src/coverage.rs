@@ -251,7 +251,7 @@ impl Coverage {
             (RarePath::RequestRetransmitted, metrics.retransmitted_count),
             (RarePath::RequestHedged, metrics.hedged_count),
             (RarePath::RouterRefusedRequest, metrics.refused_count),
-            (RarePath::WindowFull, metrics.shed_count),
+            (RarePath::WindowFull, metrics.queued_count),
         ]);
     }
 

@@ -1,6 +1,6 @@
 //! Starts reads, and holds those that cannot finish within one slice of work.
 //!
-//! Reads beyond the database's slice or its jobs wait in a queue, which refuses the excess of an overload.
+//! Reads beyond the database's slice or its jobs wait in a queue.
 //!
 //! A read whose ranges hold too many unapplied writes waits until those are applied, and then reads the store alone.
 //! Reads that were interrupted by a long run of expired rows continue one at a time, so that the run is passed once.
@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kuroshio_admission::{DequeueDecision, DiskPriority, FairQueue, ItemLimits, TARGET_DELAY_US};
+use kuroshio_admission::{DequeueDecision, DiskPriority, FairQueue, ItemLimits};
 use kuroshio_proto::UnknownReason;
 use kuroshio_state::read::{CaptureCost, CapturedRead, ReadAttempt, ReadOutput, estimate_capture_ns};
 use kuroshio_state::work::OPERATION_NS;
@@ -103,7 +103,6 @@ impl Database {
             cost_us: 0,
             size_bytes: 0,
             deadline_us,
-            is_refusable: !self.id.is_system(),
             holder: None,
             source: context.gate.get_requester(&query.waiter).0.into(),
         };
@@ -124,13 +123,6 @@ impl Database {
                 self.waiting_reads.queued.as_mut()?.pop_item(now_us, |()| has_capacity)?;
             let reply = match decision {
                 DequeueDecision::Serve => return Some(query),
-                DequeueDecision::Refuse => encode_unknown(
-                    UnknownReason::Overloaded,
-                    format!(
-                        "the read waited more than {} ms behind others of its database",
-                        TARGET_DELAY_US / 1000
-                    ),
-                ),
                 DequeueDecision::Expire => encode_unknown(
                     UnknownReason::Timeout,
                     "the read did not start before its deadline".to_owned(),

@@ -1,11 +1,9 @@
 //! Directs each request to the pipeline, to a bounded queue, to a follower's read or back to its router.
 
-use std::sync::LazyLock;
-
-use kuroshio_admission::{DequeueDecision, FairQueue, ItemLimits, TARGET_DELAY_US, TurnBudget};
+use kuroshio_admission::{DequeueDecision, FairQueue, ItemLimits, TurnBudget};
 use kuroshio_proto::{
-    Flow, IncomingRequest, MoveStep, NodeId, Now, Operation, ReplyAddress, RequestClass, ShardReply,
-    ShardRequest, Shortage, Unknown, UnknownReason, is_revision_sealed,
+    Flow, Grant, IncomingRequest, MoveStep, NodeId, Now, Operation, ProtocolVersion, ReplyAddress,
+    RequestClass, ShardReply, ShardRequest, Shortage, Unknown, UnknownReason, is_revision_sealed,
 };
 
 use crate::Replica;
@@ -16,11 +14,18 @@ const REQUEST_OVERHEAD_BYTES: usize = 256;
 /// The size of the requests that the event loop serves in a microsecond.
 const BYTES_PER_US: usize = 128;
 
+struct HeldRequest {
+    address: ReplyAddress,
+    request: IncomingRequest,
+    /// The monotonic time from which nobody waits for the result.
+    deadline_us: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Requests {
     /// The requests that wait for a later iteration, for the result of an election or a transfer, or for the
     /// pipeline to start.
-    held: FairQueue<Flow, (ReplyAddress, IncomingRequest)>,
+    held: FairQueue<Flow, HeldRequest>,
     /// Bounds the requests that enter the pipeline between two calls of `poll_outputs`.
     turn_budget: TurnBudget,
 }
@@ -34,7 +39,7 @@ fn estimate_cost_us(request: &ShardRequest) -> u32 {
 }
 
 /// Returns whether the pipeline takes a request of `flow`. A backlog of bundles stays in the queue, where it is unstamped
-/// and can still be refused.
+/// and can still expire.
 fn is_flow_ready(leader: Option<&Leader>, Flow { database, class }: Flow) -> bool {
     let pipeline = leader.and_then(|leader| leader.get_pipeline());
     !matches!(class, RequestClass::Commit | RequestClass::Cancel)
@@ -61,19 +66,15 @@ fn stores_outcome(operation: &Operation) -> bool {
     }
 }
 
-static REFUSAL: LazyLock<ShardReply> = LazyLock::new(|| {
-    let message =
-        format!("the request waited more than {} ms for an overloaded leader", TARGET_DELAY_US / 1000);
-    build_unknown_reply(UnknownReason::Overloaded, message)
-});
-
 impl Replica {
     /// Accepts a request. Its reply appears in a later `ReplicaOutput::Replies`.
     pub fn handle_request(&mut self, now: Now, address: ReplyAddress, request: impl Into<IncomingRequest>) {
         let request = request.into();
         self.context.update_time(now);
         // Half of a turn is left to the queue, so that a database need not wait behind the burst of another.
-        let may_bypass_queue = self.requests.held.is_empty() && !self.requests.turn_budget.is_half_spent();
+        let may_bypass_queue = request.timeout_ms > 0
+            && self.requests.held.is_empty()
+            && !self.requests.turn_budget.is_half_spent();
         if may_bypass_queue && self.is_serving() && is_flow_ready(self.role.as_leader(), request.get_flow()) {
             self.serve_request(address, request);
         } else if self.should_hold_requests() {
@@ -86,6 +87,13 @@ impl Replica {
     /// Records the time that the latest call of `poll_outputs` took, with the inputs before it.
     pub fn record_turn_duration(&mut self, duration_us: u64) {
         self.requests.turn_budget.record_duration(self.context.clock.now.monotonic_us, duration_us);
+    }
+
+    /// Returns the grant that the results of a leader carry, if the cluster version has grants.
+    pub fn get_grant(&self) -> Option<Grant> {
+        let has_grants = self.context.config.pipeline.cluster_version >= ProtocolVersion::V9;
+        let leader = self.role.as_leader().filter(|_| has_grants)?;
+        Some(Grant::from_commit_latency(leader.estimate_base_latency_us(&self.context)))
     }
 
     fn is_serving(&self) -> bool {
@@ -171,50 +179,54 @@ impl Replica {
                 .replies
                 .push((address, ShardReply::from_result(&Err(refusal.into()))));
         }
+        let (now_us, timeout_us) =
+            (self.context.clock.now.monotonic_us, u64::from(request.timeout_ms) * 1000);
+        // Otherwise a long queue would serve only requests whose results arrive too late.
+        let commit_us = self.role.as_leader().map_or(0, |leader| 2 * leader.commit_latency_us);
         let limits = ItemLimits {
             cost_us: estimate_cost_us(&request),
             size_bytes: measure_request_bytes(&request) + request.measure_decoded_bytes(),
-            deadline_us: self.context.clock.time_us + u64::from(request.timeout_ms) * 1000,
-            is_refusable: flow.class != RequestClass::Control,
+            deadline_us: now_us + timeout_us - commit_us.min(timeout_us / 2),
             holder: request.get_holder(),
             source: address.node.0.into(),
         };
-        self.requests.held.push_item(self.context.clock.time_us, flow, (address, request), limits);
+        self.requests.held.push_item(
+            now_us,
+            flow,
+            HeldRequest { address, request, deadline_us: now_us + timeout_us },
+            limits,
+        );
     }
 
     pub(super) fn serve_held_requests(&mut self) {
         if self.requests.held.is_empty() || !self.is_serving() {
             return;
         }
-
-        for ((address, request), decision) in self.requests.held.sweep_items(self.context.clock.time_us) {
-            self.apply_decision(address, request, decision);
+        let now_us = self.context.clock.now.monotonic_us;
+        for (held, decision) in self.requests.held.sweep_items(now_us) {
+            self.apply_decision(held, decision);
         }
         while self.is_serving()
             && !self.requests.turn_budget.is_spent()
-            && let Some(((address, request), decision)) = self
-                .requests
-                .held
-                .pop_item(self.context.clock.time_us, |flow| is_flow_ready(self.role.as_leader(), flow))
+            && let Some((held, decision)) =
+                self.requests.held.pop_item(now_us, |flow| is_flow_ready(self.role.as_leader(), flow))
         {
-            if let Some((_, later)) = self.requests.held.peek_item(IncomingRequest::PREFETCH_DISTANCE) {
-                later.prefetch_operation();
+            if let Some(later) = self.requests.held.peek_item(IncomingRequest::PREFETCH_DISTANCE) {
+                later.request.prefetch_operation();
             }
-            self.apply_decision(address, request, decision);
+            self.apply_decision(held, decision);
         }
     }
 
-    fn apply_decision(&mut self, address: ReplyAddress, request: IncomingRequest, decision: DequeueDecision) {
-        let reply = match decision {
-            DequeueDecision::Serve => return self.serve_request(address, request),
-            DequeueDecision::Refuse => REFUSAL.clone(),
-            DequeueDecision::Expire => {
-                let message =
-                    format!("the request waited for the leader beyond its timeout_ms {}", request.timeout_ms);
-                build_unknown_reply(UnknownReason::Timeout, message)
-            }
-        };
-        self.context.outbox.replies.push((address, reply));
+    fn apply_decision(&mut self, held: HeldRequest, decision: DequeueDecision) {
+        let HeldRequest { address, mut request, deadline_us } = held;
+        if decision == DequeueDecision::Serve {
+            request.set_timeout_ms((deadline_us - self.context.clock.now.monotonic_us).div_ceil(1000) as u32);
+            return self.serve_request(address, request);
+        }
+        let message =
+            format!("the request waited for the leader beyond its timeout_ms {}", request.timeout_ms);
+        self.context.outbox.replies.push((address, build_unknown_reply(UnknownReason::Timeout, message)));
         self.context.metrics.shed_request_count += 1;
     }
 
@@ -239,14 +251,11 @@ impl Replica {
 
     pub(super) fn redirect_held_requests(&mut self) {
         let requests = self.requests.held.drain_items();
-        self.redirect_requests(requests.map(|(address, _)| address));
+        self.redirect_requests(requests.map(|held| held.address));
     }
 
     pub(super) fn advance_requests(&mut self) {
         self.requests.turn_budget.finish_turn();
-        if !self.is_serving() {
-            self.requests.held.record_interruption(self.context.clock.time_us);
-        }
         if !self.requests.held.is_empty() && !self.should_hold_requests() {
             self.redirect_held_requests();
         }

@@ -539,10 +539,10 @@ impl Cluster {
                 });
             }
             Event::Request(token, request) => {
-                let input = ShardInput::Requests(vec![(
-                    ReplyAddress { node: get_node_id(index), token },
-                    request.into(),
-                )]);
+                let input = ShardInput::Requests(
+                    u64::MAX,
+                    vec![(ReplyAddress { node: get_node_id(index), token }, request.into())],
+                );
                 self.update_core(index, |core, _, outputs| core.send_shard_input(SHARD, input, outputs));
             }
         }

@@ -4,7 +4,6 @@ use kuroshio_proto::{
     Authentication, Consistency, DatabaseId, ReplyAddress, RequestError, Route, SecretId, ShardRequest,
     UnknownReason,
 };
-use kuroshio_replica::Role;
 
 use crate::cluster::*;
 
@@ -59,29 +58,9 @@ fn burst_is_served_in_turns_until_its_deadline() {
 }
 
 #[test]
-fn growing_backlog_is_refused_and_the_leader_stays_at_its_capacity() {
-    let mut cluster = start_single_replica();
-    let (mut waiting_count, mut refusal_count) = (0, 0);
-    for index in 0..100 {
-        let (reasons, answer_count) = run_turn(&mut cluster, 1500, u32::MAX);
-        assert!(reasons.iter().all(|&reason| reason == UnknownReason::Overloaded));
-        refusal_count += reasons.len() as u64;
-        waiting_count = waiting_count + 1500 - reasons.len() - answer_count;
-        assert!(answer_count >= 490, "answer_count is {answer_count} in turn {index}");
-        assert!(index < 60 || waiting_count <= 4 * 1500, "waiting_count is {waiting_count} in turn {index}");
-    }
-    assert_eq!(cluster.get_metrics(0).shed_request_count, refusal_count);
-    assert_eq!(cluster.get_status(0).role, Role::Leader);
-}
-
-/// The backlog exceeds the queue's delay or, with the smaller limit, its memory.
-#[test]
-fn backlog_of_one_token_refuses_no_other_token() {
-    for (database_count, has_small_queue) in [(1, false), (10_000, false), (1, true), (10_000, true)] {
-        let mut cluster = match has_small_queue {
-            true => Cluster::start(1, |config| config.max_request_queue_bytes = 1 << 20),
-            false => Cluster::start(1, |_| {}),
-        };
+fn backlog_that_fills_the_memory_of_one_token_refuses_no_other_token() {
+    for database_count in [1, 10_000] {
+        let mut cluster = Cluster::start(1, |config| config.max_request_queue_bytes = 1 << 20);
         cluster.commit_once();
         let mut refusal_counts = [0, 0];
         for turn_number in 0..100 {
@@ -113,7 +92,7 @@ fn backlog_of_one_token_refuses_no_other_token() {
         }
         assert!(
             refusal_counts[0] > 0 && refusal_counts[1] == 0,
-            "refusal_counts {refusal_counts:?} with {database_count} databases and has_small_queue {has_small_queue}"
+            "refusal_counts {refusal_counts:?} with {database_count} databases"
         );
     }
 }

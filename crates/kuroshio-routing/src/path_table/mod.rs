@@ -168,6 +168,11 @@ impl PathTable {
         self.regions.get(&from).and_then(|region| region.rtts_us.get(&to)).copied().unwrap_or(DEFAULT_RTT_US)
     }
 
+    /// Returns the number of nodes in `region`.
+    pub fn count_region_nodes(&self, region: RegionId) -> usize {
+        self.regions.get(&region).map_or(0, |region| region.nodes.len())
+    }
+
     fn get_relays(&self, region: RegionId) -> &[NodeId] {
         self.regions.get(&region).map_or(&[], |region| &region.relays)
     }

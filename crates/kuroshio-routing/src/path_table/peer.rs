@@ -21,6 +21,8 @@ const BURST_SPACING_US: u64 = 10_000_000;
 const MIN_OUTAGE_US: u64 = 3 * PROBE_INTERVAL_US;
 /// It covers the rest of a graceful stop.
 const STOP_ANNOUNCEMENT_LIFETIME_US: u64 = 10_000_000;
+/// The longest pause between the questions to a slow or silent peer.
+const MAX_PACING_US: u64 = 1_000_000;
 
 #[derive(Default)]
 pub(crate) struct PeerState {
@@ -38,6 +40,10 @@ pub(crate) struct PeerState {
     pub stopping_us: Option<u64>,
     /// The time of the first probe or query since the latest answer.
     pub(super) awaited_since_us: Option<u64>,
+    /// The recent time from such a question to the next answer. It falls by at most half per answer.
+    answer_delay_us: u64,
+    /// The earliest time of the next probe, if the peer is in this region.
+    pub(super) paced_probe_us: u64,
     pub(super) latency: LatencyEstimate,
     pub(super) lateness: Lateness,
     /// Whether it is one of the ingresses to which the host keeps a warm link.
@@ -86,8 +92,23 @@ impl PeerState {
         self.latency.is_rising(now_us) || self.has_bottleneck()
     }
 
+    /// Returns the time that the peer takes to answer a probe or a query, as far as it is known.
+    pub fn get_answer_delay_us(&self, now_us: u64) -> u64 {
+        self.answer_delay_us.max(self.awaited_since_us.map_or(0, |start_us| now_us.saturating_sub(start_us)))
+    }
+
+    /// Returns the pause after a question. Every node of a region may ask the same slow peer, and each question costs it as much
+    /// as a request, so the pause grows with the delay of its answers.
+    pub fn get_pacing_us(&self, now_us: u64) -> u64 {
+        self.get_answer_delay_us(now_us).max(4 * self.answer_delay_us).min(MAX_PACING_US)
+    }
+
     pub fn record_answer(&mut self, now_us: u64) {
-        (self.answered_us, self.awaited_since_us) = (Some(now_us), None);
+        if let Some(start_us) = self.awaited_since_us.take() {
+            self.answer_delay_us =
+                now_us.saturating_sub(start_us).min(MAX_PACING_US).max(self.answer_delay_us / 2);
+        }
+        self.answered_us = Some(now_us);
         if let Some(late_us) =
             self.lateness.late_us.take().filter(|late_us| late_us + MIN_OUTAGE_US <= now_us)
         {
@@ -120,7 +141,7 @@ impl PeerState {
 
     /// Records a probe, unless the last one is within `interval_us`. Returns whether it did.
     pub(super) fn try_record_probe(&mut self, now_us: u64, interval_us: u64) -> bool {
-        let is_due = !is_recent(now_us, self.last_probe_us, interval_us);
+        let is_due = !is_recent(now_us, self.last_probe_us, interval_us) && now_us >= self.paced_probe_us;
         if is_due {
             self.last_probe_us = Some(now_us);
             self.first_unanswered_probe_us.get_or_insert(now_us);
@@ -158,6 +179,6 @@ impl PeerState {
         } else {
             return None;
         };
-        Some(previous_us.map_or(now_us, |previous_us| previous_us + interval_us))
+        Some(previous_us.map_or(now_us, |previous_us| previous_us + interval_us).max(self.paced_probe_us))
     }
 }

@@ -11,6 +11,8 @@ use crate::timer_queue::TICK_US;
 /// The minimum exceeds the replacement of a silent leader, whose requests would gain nothing from another path.
 const ANSWER_MARGIN_US: u64 = 100_000;
 const MIN_ANSWER_TIMEOUT_US: u64 = 400_000;
+/// A follower notices this delay well before a gateway takes the same delay for a failure.
+const SLOW_LEADER_DELAY_US: u64 = 100_000;
 /// While all relays of a region have failed, this many of its other nodes get a probe per interval. The rate bounds the
 /// handshakes that a region gets at the end of its outage.
 const SCAN_NODE_COUNT: usize = 3;
@@ -41,8 +43,21 @@ impl PathTable {
     /// Probes `peer`, unless its last probe is within `interval_us`.
     pub fn probe_peer(&mut self, now_us: u64, peer: NodeId, interval_us: u64) {
         if self.get_peer(peer).try_record_probe(now_us, interval_us) {
+            self.get_peer(peer).paced_probe_us = now_us + self.get_pacing_us(now_us, peer);
             self.send_probe(peer, Probe { sent_us: now_us, destination: None });
         }
+    }
+
+    /// Returns the least time from a question to `peer` until the next one. Few nodes of another region ask the same peer.
+    pub fn get_pacing_us(&self, now_us: u64, peer: NodeId) -> u64 {
+        let state = self.peers.get(&peer).filter(|_| peer.get_region() == self.node.get_region());
+        state.map_or(0, |state| state.get_pacing_us(now_us))
+    }
+
+    /// Probes `leader`, and returns whether it is too slow to be worth a relay through this node.
+    pub fn check_slow_leader(&mut self, now_us: u64, leader: NodeId) -> bool {
+        self.probe_peer(now_us, leader, SLOW_LEADER_DELAY_US);
+        self.get_peer(leader).get_answer_delay_us(now_us) > self.get_rtt_us(leader) + SLOW_LEADER_DELAY_US
     }
 
     /// Probes `peer`, which has left a request unanswered, and with `includes_alternatives` the other relays of its region.

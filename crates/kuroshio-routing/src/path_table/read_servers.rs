@@ -139,13 +139,6 @@ impl PathTable {
         self.busy_databases.retain(|_, database| now_us < database.end_us);
     }
 
-    /// Ends the suspensions of the read servers of `route`.
-    pub fn resume_read_servers(&mut self, route: Route) {
-        let servers =
-            self.busy_databases.get_mut(&route).into_iter().flat_map(|database| &mut database.servers);
-        servers.for_each(|(_, server)| server.suspension_end_us = None);
-    }
-
     pub fn has_read_servers(&self, route: Route) -> bool {
         self.busy_databases.contains_key(&route)
     }

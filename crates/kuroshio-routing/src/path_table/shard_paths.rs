@@ -10,11 +10,14 @@ const STALL_TIMEOUT_US: u64 = 600_000;
 /// The time after which a stalled hop gets another chance, although a different one returns results.
 const STALL_LIFETIME_US: u64 = 60_000_000;
 const MEMBER_VIEW_LIFETIME_US: u64 = 10_000_000;
+/// A member that still names a leader of its region after this time has had prompt answers from it.
+const MEMBER_VIEW_CONFIRMATION_US: u64 = 200_000;
 
 /// The leader that a member named in its latest answer to a query.
 struct MemberView {
     member: NodeId,
     leader: NodeId,
+    confirmation_us: u64,
     received_us: u64,
 }
 
@@ -53,18 +56,34 @@ impl ShardPaths {
 
     /// Records that `member` names `leader`. Returns whether that makes it a new relay to the leader.
     pub fn record_member_view(&mut self, now_us: u64, member: NodeId, leader: Option<NodeId>) -> bool {
-        let previous_leader = self.iter_member_views(now_us).find(|&(other, _)| other == member).unzip().1;
-        let leader = leader.filter(|&leader| leader != member);
-        self.member_views
-            .retain(|view| view.member != member && now_us < view.received_us + MEMBER_VIEW_LIFETIME_US);
-        self.member_views.extend(leader.map(|leader| MemberView { member, leader, received_us: now_us }));
-        leader.is_some() && leader != previous_leader
+        let is_relay = |paths: &Self| {
+            paths.iter_member_views(now_us).any(|view| (view.0, Some(view.1)) == (member, leader))
+        };
+        let was_relay = is_relay(self);
+        self.member_views.retain(|view| {
+            (view.member != member || Some(view.leader) == leader)
+                && now_us < view.received_us + MEMBER_VIEW_LIFETIME_US
+        });
+        match self.member_views.iter_mut().find(|view| view.member == member) {
+            Some(view) => view.received_us = now_us,
+            None => self.member_views.extend((leader.filter(|&leader| leader != member)).map(|leader| {
+                MemberView {
+                    member,
+                    leader,
+                    confirmation_us: now_us
+                        + MEMBER_VIEW_CONFIRMATION_US * u64::from(leader.get_region() == member.get_region()),
+                    received_us: now_us,
+                }
+            })),
+        }
+        !was_relay && is_relay(self)
     }
 
-    /// Iterates over the followers that have recently named a leader, each with that leader.
+    /// Iterates over the followers that reach a leader, each with that leader.
     pub(super) fn iter_member_views(&self, now_us: u64) -> impl Iterator<Item = (NodeId, NodeId)> {
-        let views =
-            self.member_views.iter().filter(move |view| now_us < view.received_us + MEMBER_VIEW_LIFETIME_US);
+        let views = self.member_views.iter().filter(move |view| {
+            view.confirmation_us <= view.received_us && now_us < view.received_us + MEMBER_VIEW_LIFETIME_US
+        });
         views.map(|view| (view.member, view.leader))
     }
 }

@@ -7,7 +7,6 @@ use kuroshio_proto::{
 };
 
 use super::memory::FullShare;
-use super::scheduling::{Permits, REFUSAL, is_scheduled};
 use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target};
 use crate::CallerMemory;
 use crate::attempts::Attempts;
@@ -104,22 +103,9 @@ impl<C> Router<C> {
                 let state = self.shards.entry(request.route.shard).or_default();
                 let has_hop = self.paths.choose_hop(now_us, state, &path_request).is_some();
                 let refusal = self.encode_memory_refusal(&request, has_hop, share);
-                return self.deliver_result(now_us, origin, &request, RelayReport::default(), refusal, None);
+                return self.deliver_result(now_us, origin, &request, RelayReport::default(), refusal);
             }
         };
-        let is_scheduled = is_scheduled(&origin, &request);
-        if is_scheduled && !self.stages.check_admission(now_us, request.get_flow()) {
-            self.metrics.shed_count += 1;
-            self.memory.release_charge(&request, &charge);
-            return self.deliver_result(
-                now_us,
-                origin,
-                &request,
-                RelayReport::default(),
-                REFUSAL.clone(),
-                Some(0),
-            );
-        }
         let token = self.next_token;
         self.next_token += 1;
         self.memory.silences.add_request(now_us, token, &request);
@@ -135,24 +121,22 @@ impl<C> Router<C> {
             wait_end_us: now_us + u64::from(request.wait_ms) * 1000,
             request,
             charge,
-            permits: Permits::default(),
             hop_count,
             arrival_us: now_us,
             deadline_us,
             scope,
-            target: Target::Queued,
+            target: Target::Parked,
             attempts: Attempts::default(),
             read_server: None,
-            was_offloaded_again: false,
-            deferral: None,
+            is_refused: false,
             resend_at_us: 0,
             check_at_us: u64::MAX,
             outgoing: None,
             announcement: None,
         };
         self.pending.insert(token, pending);
-        if is_scheduled {
-            self.schedule_request(now_us, token);
+        if self.has_queued_predecessor(token) {
+            self.queue_request(now_us, token);
         } else {
             self.send_request(now_us, token);
         }
@@ -205,8 +189,6 @@ impl<C> Router<C> {
         self.outputs.extend(pending.withdraw_request(token));
         self.memory.release_charge(&pending.request, &pending.charge);
         self.memory.silences.remove_request(now_us, token, &pending.request);
-        self.finish_deferral(now_us, &pending);
-        let credit_count = self.record_result(now_us, &pending, &result);
         let result = pending.qualify_refusal(result);
         // A large result arrives too late to replace the acknowledgment.
         if let Origin::Gateway(address) = pending.origin
@@ -226,6 +208,6 @@ impl<C> Router<C> {
             is_read_replica,
             hold_us: now_us.saturating_sub(pending.arrival_us),
         };
-        self.deliver_result(now_us, pending.origin, &pending.request, report, result, credit_count);
+        self.deliver_result(now_us, pending.origin, &pending.request, report, result);
     }
 }

@@ -11,9 +11,7 @@ use crate::is_ok_result;
 impl<C> Pending<C> {
     /// Returns whether a copy would neither repeat a large transfer nor shorten a backoff.
     fn is_hedgeable(&self) -> bool {
-        self.request.operation.len() < MIN_TRACKED_BYTES
-            && self.announcement.is_none()
-            && self.deferral.as_ref().is_none_or(|deferral| !deferral.is_active)
+        self.request.operation.len() < MIN_TRACKED_BYTES && self.announcement.is_none() && !self.is_refused
     }
 }
 
@@ -30,13 +28,14 @@ impl<C> Router<C> {
         let mut tokens = self.find_tokens(|pending| {
             matches!(pending.target, Target::Sent(Hop::Relay(peer)) if self.paths.is_late(peer))
                 && pending.is_hedgeable()
-                && !self.stages.is_limited(now_us, pending.permits)
+                && !self.is_window_reduced(now_us, pending)
         });
         tokens.sort_by_key(|token| self.pending[token].request.wait_ms > 0);
         for token in tokens {
             let request_bytes = self.pending[&token].request.operation.len();
             if let target @ Target::Sent(hop) = self.choose_target(now_us, token)
                 && self.paths.get_peer(hop.get_node()).accepts_hedge(now_us)
+                && self.has_credit(token, hop)
             {
                 if !self.retry_budget.try_acquire_retry(now_us, request_bytes) {
                     return;
@@ -61,7 +60,7 @@ impl<C> Router<C> {
         }
         let pending = self.pending.get_mut(&token).expect("only a pending request has a result");
         pending.attempts.finish_hedged_attempt(sender);
-        let Target::Sent(Hop::Relay(relay)) = pending.target else { return false };
+        let Target::Sent(Hop::Relay(relay)) = pending.target else { return pending.target == Target::Queued };
         if relay != sender {
             return true;
         }

@@ -55,7 +55,10 @@ impl<C> Router<C> {
         state.next_query_us = now_us + QUERY_INTERVAL_US + min_rtt_us.unwrap_or(0) + backoff_us;
         let (members, local_view) = (state.list_query_targets(), state.local_view.clone());
         for member in members {
-            if member != self.node {
+            let pacing_us = self.paths.get_pacing_us(now_us, member);
+            if member != self.node
+                && self.shards.entry(shard).or_default().try_record_query(now_us, member, pacing_us)
+            {
                 self.send_header(member, &Header::QueryGroup(shard));
                 self.paths.await_answer(now_us, member);
             }
@@ -66,8 +69,15 @@ impl<C> Router<C> {
         }
     }
 
-    pub(super) fn handle_group_query(&mut self, sender: NodeId, shard: ShardId) {
-        if let Some(view) = self.shards.get(&shard).and_then(|state| state.local_view.clone()) {
+    /// A follower names no leader that is slow for it too. The sender would otherwise take its own link for broken, and send its
+    /// requests a second time, through this node. That leader names itself.
+    pub(super) fn handle_group_query(&mut self, now_us: u64, sender: NodeId, shard: ShardId) {
+        if let Some(mut view) = self.shards.get(&shard).and_then(|state| state.local_view.clone()) {
+            view.leader.take_if(|&mut leader| {
+                leader != self.node
+                    && [sender, leader].map(NodeId::get_region) == [self.node.get_region(); 2]
+                    && self.paths.check_slow_leader(now_us, leader)
+            });
             self.outputs.push(RouterOutput::LeaderQuery(shard));
             self.send_header(sender, &Header::Group(shard, view));
         }
@@ -78,7 +88,11 @@ impl<C> Router<C> {
         if state.merge_view(now_us, sender, view) {
             self.redirect_requests(now_us, shard);
         }
-        let paths = &mut self.shards.entry(shard).or_default().paths;
+        let state = self.shards.entry(shard).or_default();
+        if sender != self.node && [state.leader, view.leader] == [Some(sender); 2] {
+            state.last_reply_us = now_us;
+        }
+        let paths = &mut state.paths;
         if sender != self.node
             && paths.record_member_view(now_us, sender, view.leader)
             && view.leader.is_some_and(|leader| self.paths.has_failed(leader))

@@ -2,14 +2,14 @@
 
 mod acknowledgments;
 mod admission;
-mod deferral;
+mod backlog;
+mod credits;
 mod hedging;
-mod late_answers;
 mod leaders;
 mod memory;
 mod read_offload;
 mod replies;
-mod scheduling;
+mod request_queries;
 mod silence;
 mod timeouts;
 mod transit;
@@ -22,17 +22,17 @@ use bytes::Bytes;
 use foldhash::fast::FixedState;
 use kuroshio_admission::{ByteBudget, TokenShares};
 use kuroshio_proto::{
-    NodeId, Now, OperationResult, RegionId, ReplyAddress, Route, ShardId, ShardRequest, Unknown,
-    UnknownReason, codec,
+    NodeId, Now, OperationResult, ProtocolVersion, RegionId, ReplyAddress, Route, ShardId, ShardRequest,
+    Unknown, UnknownReason, codec,
 };
 use serde::{Deserialize, Serialize};
 
 use self::acknowledgments::UnacknowledgedRequests;
-use self::deferral::Deferral;
-pub(crate) use self::deferral::DeferredBacklog;
+use self::backlog::Backlog;
+use self::credits::Credits;
 pub use self::memory::SilentTotals;
 use self::memory::{MemoryCharge, PendingMemory};
-use self::scheduling::{Permits, Stages};
+use self::request_queries::RequestQueries;
 use self::transit::{Announcement, OutgoingRequest, OutgoingResults};
 use crate::attempts::{Attempts, Hop};
 use crate::leader_table::LeaderTable;
@@ -46,7 +46,7 @@ use crate::token_map::TokenMap;
 
 /// The time beyond the round trip after which a relayed request is sent again.
 const RELAY_MARGIN_US: u64 = 100_000;
-/// The additional retransmission timeout on a link with a bottleneck or under a window's limit, for the queues.
+/// The additional retransmission timeout on a link with a bottleneck, for its queue.
 const OVERLOAD_MARGIN_US: u64 = 200_000;
 /// The interval at which a request that waits by design, such as a feed poll, checks its path.
 const LONG_POLL_CHECK_US: u64 = 2_000_000;
@@ -72,11 +72,14 @@ pub struct RouterConfig {
     /// is still free, so an overloaded one leaves a third to the others.
     #[serde(skip)]
     pub max_pending_bytes: usize,
+    /// Raises the credits of an idle flow. It is 0, except in tests that need many requests on a leader that answers none.
+    #[serde(skip)]
+    pub min_allowance: u32,
 }
 
 impl Default for RouterConfig {
     fn default() -> Self {
-        Self { ingress_count: 3, prefers_leader: false, max_pending_bytes: 256 << 20 }
+        Self { ingress_count: 3, prefers_leader: false, max_pending_bytes: 256 << 20, min_allowance: 0 }
     }
 }
 
@@ -91,12 +94,14 @@ pub enum RouterOutput<C> {
     Request(ReplyAddress, ShardRequest),
     /// Tell this node's replica of the shard that a router has requests which the leader has not answered.
     LeaderQuery(ShardId),
+    /// Answer each of these requests that this node's replica of the shard does not hold, with a `NotLeader` that names this node.
+    RequestQuery(ShardId, Vec<ReplyAddress>),
     /// Start a read replica of the database on this node, or extend its life.
     KeepReadReplica(Route),
     /// Give the request to this node's read replica of its database, or answer `NotLeader`.
     ReadReplicaRequest(ReplyAddress, ShardRequest),
-    /// Give the encoded `OperationResult` to the caller, with its [`credit_count`](crate::Delivery::credit_count).
-    Result(C, Bytes, Option<u8>),
+    /// Give the encoded `OperationResult` to the caller.
+    Result(C, Bytes),
 }
 
 /// Counters since the start, and the current number of pending requests.
@@ -120,8 +125,10 @@ pub struct RouterMetrics {
     pub hedged_count: u64,
     /// Requests refused for lack of memory.
     pub refused_count: u64,
-    /// Requests refused for lack of a credit, or after waiting for a full window or link.
+    /// Requests that got no credit before their deadline.
     pub shed_count: u64,
+    /// Requests that waited for a credit.
+    pub queued_count: u64,
     /// Requests that reached their deadline.
     pub timeout_count: u64,
     /// Requests without a result.
@@ -141,6 +148,7 @@ impl std::iter::Sum for RouterMetrics {
             hedged_count: sum.hedged_count + addend.hedged_count,
             refused_count: sum.refused_count + addend.refused_count,
             shed_count: sum.shed_count + addend.shed_count,
+            queued_count: sum.queued_count + addend.queued_count,
             timeout_count: sum.timeout_count + addend.timeout_count,
             pending_count: sum.pending_count + addend.pending_count,
         })
@@ -152,10 +160,20 @@ enum Origin<C> {
     Gateway(ReplyAddress),
 }
 
+impl<C> Origin<C> {
+    /// Returns the node to which the router of `node` returns the result.
+    fn get_gateway(&self, node: NodeId) -> NodeId {
+        match self {
+            Self::Caller(_) => node,
+            Self::Gateway(address) => address.node,
+        }
+    }
+}
+
 /// The latest transmission of a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Target {
-    /// The request waits for a window or a link.
+    /// The request waits for a credit or a link.
     Queued,
     /// The request waits for a leader or an ingress to be known.
     Parked,
@@ -172,7 +190,6 @@ struct Pending<C> {
     origin: Origin<C>,
     request: ShardRequest,
     charge: MemoryCharge,
-    permits: Permits,
     hop_count: u8,
     scope: RelayScope,
     arrival_us: u64,
@@ -183,9 +200,9 @@ struct Pending<C> {
     attempts: Attempts,
     /// The node of `target`, while the request counts among the unanswered reads of that read server.
     read_server: Option<NodeId>,
-    /// Whether this read has gone back to the read servers, because the leader refused it.
-    was_offloaded_again: bool,
-    deferral: Option<Deferral>,
+    /// Whether `target` had no memory for the request, so that `resend_at_us` is the end of a backoff.
+    is_refused: bool,
+    /// For a queued request, the time at which it ends.
     resend_at_us: u64,
     /// The time of the request's live timer. A timer that fires earlier is stale.
     check_at_us: u64,
@@ -199,6 +216,7 @@ pub struct Router<C> {
     config: RouterConfig,
     /// See [`Self::set_knows_removed_nodes`].
     knows_removed_nodes: bool,
+    cluster_version: ProtocolVersion,
     /// Tokens increase in arrival order.
     next_token: u64,
     pending: TokenMap<Pending<C>>,
@@ -211,7 +229,9 @@ pub struct Router<C> {
     is_caller_cancelled: fn(&C) -> bool,
     timers: TimerQueue,
     retry_budget: RetryBudget,
-    stages: Stages,
+    credits: Credits,
+    backlog: Backlog,
+    request_queries: RequestQueries,
     shards: LeaderTable,
     paths: PathTable,
     read_offload: ReadOffloadConfig,
@@ -246,6 +266,7 @@ impl<C> Router<C> {
             paths: PathTable::new(node, &config),
             config,
             knows_removed_nodes: true,
+            cluster_version: ProtocolVersion::LATEST,
             next_token: first_token,
             pending: TokenMap::default(),
             relayed_addresses: HashSet::default(),
@@ -255,7 +276,9 @@ impl<C> Router<C> {
             is_caller_cancelled: |_| false,
             timers: TimerQueue::default(),
             retry_budget: RetryBudget::default(),
-            stages: Stages::default(),
+            credits: Credits::default(),
+            backlog: Backlog::default(),
+            request_queries: RequestQueries::default(),
             shards: LeaderTable::default(),
             read_offload: ReadOffloadConfig::default(),
             read_meter: ReadMeter::default(),
@@ -298,6 +321,11 @@ impl<C> Router<C> {
         self.knows_removed_nodes = knows_removed_nodes;
     }
 
+    /// Sets the version whose messages all nodes understand.
+    pub fn set_cluster_version(&mut self, version: ProtocolVersion) {
+        self.cluster_version = version;
+    }
+
     /// Handles a message from the router of `sender`.
     pub fn handle_message(
         &mut self,
@@ -306,6 +334,12 @@ impl<C> Router<C> {
         RouterMessage(header, payload): RouterMessage,
     ) {
         let now_us = now.monotonic_us;
+        if let Header::Group(shard, _) = header
+            && self.paths.has_failed(sender)
+        {
+            // A member that was paused too must show anew that it reaches the leader.
+            self.shards.entry(shard).or_default().paths.record_member_view(now_us, sender, None);
+        }
         if matches!(header, Header::NotLeader { .. } | Header::Moved { .. } | Header::Group(..)) {
             self.paths.get_peer(sender).record_answer(now_us);
         }
@@ -318,6 +352,11 @@ impl<C> Router<C> {
                 self.handle_request(now_us, ReplyAddress { node: sender, token }, relay, request);
             }
             Header::Done { token, report } => self.handle_result(now_us, sender, token, report, payload),
+            Header::DoneWithGrant { token, report, grant } => {
+                self.record_grant(sender, token, grant);
+                self.handle_result(now_us, sender, token, report, payload)
+            }
+            Header::QueryRequests(shard, tokens) => self.handle_request_query(sender, shard, tokens),
             Header::NotLeader { token, leader } => self.handle_not_leader(now_us, sender, token, leader),
             Header::Moved { token, forwarding } => self.handle_moved(now_us, sender, token, forwarding),
             Header::Acknowledgment { token } => self.handle_acknowledgment(now_us, sender, token),
@@ -325,7 +364,7 @@ impl<C> Router<C> {
             Header::CancelResult { token } => {
                 self.outputs.push(RouterOutput::Withdraw(sender, MessageId::Result(token)))
             }
-            Header::QueryGroup(shard) => self.handle_group_query(sender, shard),
+            Header::QueryGroup(shard) => self.handle_group_query(now_us, sender, shard),
             Header::Group(shard, view) => self.handle_group(now_us, sender, shard, &view),
             Header::ReadReport(route, report) => self.handle_read_report(now_us, sender, route, report),
             Header::ReadServers(route, replicas) => self.handle_read_servers(now_us, route, &replicas),
@@ -375,6 +414,7 @@ impl<C> Router<C> {
 
     /// Returns the actions that the inputs so far require, in order.
     pub fn take_outputs(&mut self) -> Vec<RouterOutput<C>> {
+        self.serve_credited_queues();
         for (peer, probe) in self.paths.take_probes() {
             self.metrics.probe_count += 1;
             self.send_header(peer, &Header::Ping(probe));

@@ -80,25 +80,6 @@ impl<C> Router<C> {
         }
     }
 
-    /// Meters the refused request `token`, and sends it to a read server, once, if it is a read of a busy database. Returns whether it did.
-    /// Late servers return their reads at once, and the leader takes that burst for an overload of the database.
-    pub(super) fn offload_refused_read(&mut self, now_us: u64, token: u64) -> bool {
-        let pending = self.pending.get_mut(&token).expect("the request is pending");
-        if pending.is_metered_read() {
-            self.read_meter.record_refusal(pending.request.route);
-        }
-        let is_offloaded = pending.request.allows_read_server
-            && matches!(pending.target, Target::Sent(Hop::Replica(_)))
-            && self.paths.has_read_servers(pending.request.route)
-            && !std::mem::replace(&mut pending.was_offloaded_again, true);
-        if is_offloaded {
-            pending.attempts.reset_send_counts();
-            self.paths.resume_read_servers(pending.request.route);
-            self.send_request(now_us, token);
-        }
-        is_offloaded
-    }
-
     /// Ends the wait of the request `token` for a read server, if it has one.
     pub(super) fn release_read_server(&mut self, now_us: u64, token: u64, is_answered: bool) {
         let pending = self.pending.get_mut(&token).expect("the request is pending");

@@ -3,16 +3,25 @@
 use bytes::Bytes;
 use kuroshio_proto::limits::UNRESERVED_RESULT_BYTES;
 use kuroshio_proto::{
-    Forwarding, MIN_TRACKED_BYTES, NodeId, Now, OperationResult, RequestClass, RequestError, ShardReply,
-    ShardRequest, Shortage, Unknown, codec,
+    Forwarding, Grant, MIN_TRACKED_BYTES, NodeId, Now, OperationResult, RequestClass, RequestError, ShardId,
+    ShardReply, ShardRequest, Shortage, Unknown, codec,
 };
 
-use super::scheduling::classify_result;
 use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target};
 use crate::attempts::Hop;
 use crate::message::{Header, OutgoingMessage, RelayReport};
 use crate::path_table::{Detour, RelayScope};
 use crate::{decode_result, is_ok_result};
+
+/// The time after which a request is repeated if its receiver had no memory for it.
+const REFUSAL_BACKOFF_US: u64 = 100_000;
+
+fn decode_shortage(result: &[u8]) -> Option<Shortage> {
+    match (!is_ok_result(result)).then(|| decode_result(result))? {
+        Err(RequestError::Unknown(cause)) => cause.shortage,
+        _ => None,
+    }
+}
 
 /// Returns the error in `result` if it excludes an effect.
 fn decode_refusal(result: &[u8]) -> Option<Unknown> {
@@ -42,6 +51,11 @@ impl<C> Pending<C> {
 }
 
 impl<C> Router<C> {
+    /// Sets the grant that the next replies of this node's replica of `shard` carry.
+    pub fn set_local_grant(&mut self, shard: ShardId, grant: Grant) {
+        self.shards.entry(shard).or_default().grant = Some(grant);
+    }
+
     /// Handles the `reply` of this node's replica to this router's request with `token`.
     pub fn handle_local_reply(&mut self, now: Now, token: u64, reply: ShardReply) {
         let (now_us, node) = (now.monotonic_us, self.node);
@@ -70,10 +84,16 @@ impl<C> Router<C> {
         }
         if let Some(report) = report {
             self.measure_path(now_us, sender, token, report, &result);
+            self.record_hold_time(now_us, sender, token, report.hold_us);
         }
-        let Some(&Pending { ref request, target, permits, .. }) = self.pending.get(&token) else {
-            self.retry_budget.record_surplus_result();
-            return self.stages.record_late_result(now_us, token, &result);
+        let shortage = decode_shortage(&result);
+        let is_repeated = shortage == Some(Shortage::Queue) && self.is_repeatable(now_us, sender, token);
+        // A repeated request keeps its credits, so a full receiver gets at most one window per backoff.
+        if !is_repeated {
+            self.return_credits(now_us, sender, token, is_ok_result(&result));
+        }
+        let Some(&Pending { ref request, target, .. }) = self.pending.get(&token) else {
+            return self.retry_budget.record_surplus_result();
         };
         let state = self.shards.entry(request.route.shard).or_default();
         match target {
@@ -88,7 +108,7 @@ impl<C> Router<C> {
             if !request.allows_follower {
                 state.paths.record_result(now_us, sender);
             }
-        } else if let (_, None) = classify_result(&result) {
+        } else if shortage.is_none() {
             // A shortage is no answer, because a stall causes one.
             self.memory.silences.record_error(token, request);
         }
@@ -99,19 +119,25 @@ impl<C> Router<C> {
         if let Some(report) = report.filter(|_| is_ok_result(&result)) {
             self.record_recovered_request(now_us, token, sender, report.hold_us);
         }
-        let is_refusal = decode_refusal(&result).is_some();
-        if is_refusal {
-            self.pending.get_mut(&token).expect("found above").attempts.settle_transmission(sender);
+        let pending = self.pending.get_mut(&token).expect("found above");
+        if decode_refusal(&result).is_some() {
+            pending.attempts.settle_transmission(sender);
         }
-        if self.await_other_attempt(now_us, token, sender, &result)
-            || (is_refusal && self.offload_refused_read(now_us, token))
-        {
-            return;
-        }
-        if !self.requeue_refused_request(now_us, token, &result) {
+        if is_repeated {
+            (pending.is_refused, pending.resend_at_us) = (true, now_us + REFUSAL_BACKOFF_US);
+            self.schedule_check(now_us, token);
+        } else if !self.await_other_attempt(now_us, token, sender, &result) {
             self.finish_request(now_us, token, known_leader, result);
         }
-        self.serve_queues(now_us, permits);
+    }
+
+    /// Returns whether the request `token`, for which the queues of `sender` had no memory, waits here instead.
+    fn is_repeatable(&self, now_us: u64, sender: NodeId, token: u64) -> bool {
+        self.pending.get(&token).is_some_and(|pending| {
+            !matches!(pending.request.class, RequestClass::Feed | RequestClass::Control)
+                && matches!(pending.target, Target::Sent(hop) if hop.get_node() == sender)
+                && now_us + 2 * REFUSAL_BACKOFF_US + self.paths.get_rtt_us(sender) < pending.deadline_us
+        })
     }
 
     /// Tells the path table what the `result` of the request `token` shows about the path through `sender`.
@@ -154,20 +180,25 @@ impl<C> Router<C> {
         token: u64,
         leader: Option<NodeId>,
     ) {
-        let Some(pending) =
-            self.pending.get_mut(&token).filter(|pending| pending.target == Target::from_replica(sender))
-        else {
-            return;
-        };
+        let is_missing = leader == Some(sender);
+        let is_target = |hop| hop == Hop::Replica(sender) || (is_missing && hop == Hop::Relay(sender));
+        let is_awaited = self
+            .pending
+            .get(&token)
+            .is_some_and(|pending| matches!(pending.target, Target::Sent(hop) if is_target(hop)));
+        // The repetition of a lost request reuses its credits.
+        if !(is_awaited && is_missing) {
+            self.return_credits(now_us, sender, token, false);
+        }
+        let Some(pending) = self.pending.get_mut(&token).filter(|_| is_awaited) else { return };
         self.outputs.extend(pending.withdraw_request(token));
         let shard = pending.request.route.shard;
         let state = self.shards.entry(shard).or_default();
-        if state.leader == Some(sender) {
+        if state.leader == Some(sender) && !is_missing {
             state.leader = None;
             // The hint of a replica in another region saves a slow query. In the region, a query is quick and
             // its term prevents a loop between two stale hints.
-            if sender.get_region() != self.node.get_region() && leader.is_some_and(|leader| leader != sender)
-            {
+            if sender.get_region() != self.node.get_region() && leader.is_some() {
                 state.leader = leader;
                 return self.redirect_requests(now_us, shard);
             }
@@ -177,6 +208,7 @@ impl<C> Router<C> {
     }
 
     pub(super) fn handle_moved(&mut self, now_us: u64, sender: NodeId, token: u64, forwarding: Forwarding) {
+        self.return_credits(now_us, sender, token, true);
         if self.pending.get(&token).is_none_or(|pending| pending.target != Target::from_replica(sender)) {
             return;
         }
@@ -205,13 +237,13 @@ impl<C> Router<C> {
         request: &ShardRequest,
         report: RelayReport,
         result: Bytes,
-        credit_count: Option<u8>,
     ) {
         match origin {
-            Origin::Caller(caller) => self.outputs.push(RouterOutput::Result(caller, result, credit_count)),
+            Origin::Caller(caller) => self.outputs.push(RouterOutput::Result(caller, result)),
             Origin::Gateway(address) => {
                 self.relayed_addresses.remove(&address);
-                let header = Header::Done { token: address.token, report: Some(report) };
+                let grant = self.shards.get(&request.route.shard).and_then(|state| state.grant);
+                let header = Header::from_result(address.token, Some(report), grant);
                 let message = self.build_relayed_result(address.node, request, &header, result);
                 self.send_result(now_us, address, message);
             }

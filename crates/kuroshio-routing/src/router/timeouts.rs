@@ -1,6 +1,6 @@
 //! The timers of pending requests: retransmission, detection of silent peers, and deadlines.
 
-use kuroshio_proto::{NodeId, Now, RequestClass, UnknownReason};
+use kuroshio_proto::{NodeId, Now, RequestClass, ShardId, UnknownReason};
 
 use super::transit::TRANSIT_CHECK_INTERVAL_US;
 use super::{
@@ -8,6 +8,7 @@ use super::{
     encode_unknown, get_poll_check_us,
 };
 use crate::attempts::Hop;
+use crate::leader_table::ShardState;
 
 /// The silence of a leader after which a router with unanswered requests asks who leads.
 const LEADER_SILENCE_US: u64 = 80_000;
@@ -30,6 +31,8 @@ impl<C> Router<C> {
                 self.check_request(now.monotonic_us, token);
             }
         }
+        self.send_request_queries(now.monotonic_us);
+        self.check_credits(now.monotonic_us);
         self.sweep_queues(now.monotonic_us);
         self.check_outgoing_results(now.monotonic_us);
     }
@@ -37,7 +40,9 @@ impl<C> Router<C> {
     /// Returns the time at which [`Self::handle_timeout`] has work.
     pub fn get_next_deadline_us(&self) -> Option<u64> {
         let deadlines_us = [
-            self.stages.get_sweep_deadline_us(),
+            self.backlog.next_sweep_us,
+            self.credits.next_check_us,
+            self.request_queries.get_next_deadline_us(),
             self.timers.get_next_deadline_us(),
             self.outgoing_results.next_check_us,
             self.unacknowledged_requests.next_check_us,
@@ -80,7 +85,7 @@ impl<C> Router<C> {
         if self.await_announced_result(now_us, token) || !self.check_outgoing_request(now_us, token) {
             return;
         }
-        let pending = self.pending.get_mut(&token).expect("found above");
+        let pending = &self.pending[&token];
         let (shard, target) = (pending.request.route.shard, pending.target);
         if pending.deadline_us <= now_us {
             if !self.await_slow_request(now_us, token) {
@@ -89,31 +94,35 @@ impl<C> Router<C> {
             }
             return;
         }
-        // While answers are late, a request that is as late is probably queued, and its ingress alive.
-        let queue_margin_us = match target {
-            Target::Sent(Hop::Relay(_)) => {
-                let window = self.stages.get_region_window(shard.get_region());
-                (2 * window.map_or(0, |window| window.get_mean_delay_us(now_us)))
-                    .saturating_sub(RELAY_MARGIN_US)
-            }
-            Target::Queued | Target::Parked | Target::Sent(Hop::Replica(_)) => 0,
-        };
-        let queue_margin_us = queue_margin_us.min(2 * OVERLOAD_MARGIN_US);
+        // While answers are late, a request that is as late is probably queued, and its receiver alive.
+        let queue_margin_us = (2 * self.get_queue_delay_us(now_us, pending)).saturating_sub(RELAY_MARGIN_US);
+        let pending = self.pending.get_mut(&token).expect("found above");
         if pending.resend_at_us > now_us {
             self.schedule_check(now_us, token);
-        } else if pending.deferral.as_ref().is_some_and(|deferral| deferral.is_active) {
-            self.resend_deferred_request(now_us, token);
+        } else if pending.is_refused {
+            self.send_request(now_us, token);
         } else if pending.resend_at_us + queue_margin_us > now_us {
             pending.check_at_us = (pending.resend_at_us + queue_margin_us).min(pending.deadline_us);
             self.timers.schedule_token(pending.check_at_us, token);
         } else if let Target::Sent(hop) = target {
             self.handle_overdue_request(now_us, token, hop);
+        } else if target == Target::Queued {
+            self.shed_request(now_us, token);
         } else {
             self.send_request(now_us, token);
         }
-        let is_leader_silent =
-            self.shards.entry(shard).or_default().last_reply_us + LEADER_SILENCE_US <= now_us;
-        if target == Target::Parked || (matches!(target, Target::Sent(Hop::Replica(_))) && is_leader_silent) {
+        match target {
+            Target::Parked => self.query_group(now_us, shard),
+            Target::Sent(Hop::Replica(_)) => self.query_silent_leader(now_us, shard),
+            Target::Queued | Target::Sent(Hop::Relay(_)) => {}
+        }
+    }
+
+    /// Asks who leads `shard` if its leader has been silent for longer than its recent answers took.
+    pub(super) fn query_silent_leader(&mut self, now_us: u64, shard: ShardId) {
+        let ShardState { leader, last_reply_us, .. } = *self.shards.entry(shard).or_default();
+        let delay_us = leader.map_or(0, |leader| self.get_leader_delay_us(shard, leader));
+        if last_reply_us + LEADER_SILENCE_US.max(2 * delay_us) <= now_us {
             self.query_group(now_us, shard);
         }
     }
@@ -129,7 +138,10 @@ impl<C> Router<C> {
         let is_read_server_silent = self.is_read_server_silent(now_us, token);
         let state = self.paths.get_peer(hop.get_node());
         let is_lost = is_read_server_silent || (state.has_failed() && matches!(hop, Hop::Relay(_)));
-        if is_lost || (!state.is_link_full() && self.retry_budget.try_acquire_retry(now_us, request_bytes)) {
+        let is_link_full = state.is_link_full();
+        if !is_lost && self.query_overdue_request(now_us, token, hop) {
+            self.schedule_check(now_us, token);
+        } else if is_lost || (!is_link_full && self.retry_budget.try_acquire_retry(now_us, request_bytes)) {
             let send_count = self.pending[&token].attempts.count_transmissions();
             self.send_request(now_us, token);
             if let Some(Pending { attempts, .. }) = self.pending.get_mut(&token)
@@ -187,13 +199,9 @@ impl<C> Router<C> {
 
     pub(super) fn expire_request(&mut self, now_us: u64, token: u64) {
         let Pending { ref request, target, .. } = self.pending[&token];
-        self.metrics.timeout_count += 1;
         let shard = request.route.shard;
         let result = match target {
-            Target::Queued => encode_unknown(
-                UnknownReason::Timeout,
-                format!("the path to shard {shard} had no capacity before the deadline"),
-            ),
+            Target::Queued => return self.shed_request(now_us, token),
             Target::Parked => {
                 encode_unknown(UnknownReason::Unavailable, format!("shard {shard} has no reachable leader"))
             }
@@ -202,9 +210,7 @@ impl<C> Router<C> {
                 format!("shard {shard} did not answer through node {} before the deadline", hop.get_node()),
             ),
         };
-        if matches!(target, Target::Sent(_)) {
-            self.stages.expired_requests.add_request(now_us, token, request.get_flow());
-        }
+        self.metrics.timeout_count += 1;
         self.finish_request(now_us, token, None, result);
     }
 }

@@ -10,7 +10,7 @@ use crate::attempts::Hop;
 use crate::message::{Relay, encode_request};
 use crate::path_table::PathRequest;
 
-/// The first retransmission timeout of a direct request. Only a broken connection or a full queue loses one.
+/// The time after which a direct request is first overdue. Only a broken connection or a full queue loses one.
 const DIRECT_RESEND_US: u64 = 1_000_000;
 /// The bound on the exponential growth of a retransmission timeout, as a power of two.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
@@ -94,7 +94,7 @@ impl<C> Router<C> {
         if pending.deadline_us < now_us && pending.attempts.may_take_effect() {
             return self.schedule_check(now_us, token);
         }
-        pending.deferral.iter_mut().for_each(|deferral| deferral.is_active = false);
+        pending.is_refused = false;
         if target != pending.target {
             self.outputs.extend(pending.withdraw_request(token));
             pending.announcement = None;
@@ -105,10 +105,12 @@ impl<C> Router<C> {
         let route @ Route { shard, .. } = pending.request.route;
         let is_new_read = pending.request.allows_read_server && pending.attempts.count_transmissions() == 0;
         let hop = match target {
-            Target::Queued => unreachable!("target is Queued, which only the stages set"),
+            Target::Queued => unreachable!("target is Queued, which only the backlog sets"),
             Target::Parked => return self.park_request(now_us, token),
+            Target::Sent(hop) if !self.has_credit(token, hop) => return self.queue_request(now_us, token),
             Target::Sent(hop) => hop,
         };
+        self.spend_credits(now_us, token, hop);
         let rtt_us = self.get_path_rtt_us(shard, hop);
         let state = self.shards.entry(shard).or_default();
         let replaces_leader = matches!(hop, Hop::Relay(_)) && state.is_direct(self.node, shard);
@@ -144,12 +146,7 @@ impl<C> Router<C> {
                 let mut hold_us = get_poll_check_us(request);
                 let allowance_bytes = &mut self.paths.get_peer(peer).allowance_bytes;
                 *allowance_bytes = allowance_bytes.map(|bytes| bytes.saturating_sub(request.operation.len()));
-                if allowance_bytes.is_some()
-                    || self
-                        .stages
-                        .get_region_window(request.route.shard.get_region())
-                        .is_some_and(|window| window.is_limited(now_us))
-                {
+                if allowance_bytes.is_some() {
                     hold_us += OVERLOAD_MARGIN_US;
                 }
                 (peer, Some(relay), RELAY_MARGIN_US, hold_us)

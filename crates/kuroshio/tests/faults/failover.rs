@@ -99,7 +99,12 @@ async fn speculate_additions(
 }
 
 async fn fail_stage_with_speculated_bundles(stage: Stage) {
-    let cluster = TestCluster::start(&["--regions=1", "--fsync-delay-ms=8"]).await;
+    let cluster = TestCluster::start(&[
+        "--regions=1",
+        "--fsync-delay-ms=8",
+        "--set=testing.min_credit_allowance=50000",
+    ])
+    .await;
     let ledger = Ledger::create(&cluster).await;
     let _observers = ledger.start_observers(cluster.connect_each_gateway().await);
     // On a loaded machine a spontaneous election can end the epoch before enough bundles are in flight.

@@ -88,7 +88,7 @@ impl ReplicaHost {
         let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
         self.handle.take_inputs(&mut inputs);
         for input in &inputs {
-            if let ShardInput::Requests(requests) = input {
+            if let ShardInput::Requests(_, requests) = input {
                 meter.record_work(Work::ReplicaRequest, requests.len());
                 self.request_count += requests.len() as u64;
                 self.request_databases
@@ -177,10 +177,9 @@ impl ReplicaHost {
         for output in outputs {
             let ReplicaOutput::Replies(replies) = output else { continue };
             for (address, reply) in replies {
-                // A duplicated request has one address and several replies, so the database stays recorded.
-                let database = self.request_databases[address];
                 if let ShardReply::Done(result) | ShardReply::DoneInPlace { result, .. } = reply {
-                    let result = decode_result(result);
+                    // A duplicated request has one address and several replies, so the database stays recorded.
+                    let (database, result) = (self.request_databases[address], decode_result(result));
                     audit.check_visibility(database, &result);
                     environment.coverage.record_result(&result);
                 }

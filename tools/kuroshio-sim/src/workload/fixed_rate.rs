@@ -57,8 +57,6 @@ pub struct LoadStatistics {
     pub refusal_count: u64,
     /// The operations whose last attempt ended with another error, such as a timeout.
     pub error_count: u64,
-    /// Those among them that were refused while an earlier transmission, such as one to a former leader, was unanswered.
-    pub uncertain_refusal_count: u64,
     /// The attempts after the first of an operation.
     pub retry_count: u64,
     /// The 99th percentile of the latency of the successes, retries included.
@@ -72,7 +70,6 @@ struct Sample {
     latency_us: u64,
     retry_count: u64,
     failure: Option<UnknownReason>,
-    is_uncertain_refusal: bool,
 }
 
 struct LoadState {
@@ -120,12 +117,19 @@ impl FixedRateLoad {
         ]);
     }
 
+    /// Returns the number of operations that succeeded in `interval_us` of virtual time.
+    pub fn count_completions(&self, interval_us: Range<u64>) -> u64 {
+        let is_match = |sample: &&Sample| {
+            sample.failure.is_none() && interval_us.contains(&(sample.start_us + sample.latency_us))
+        };
+        self.0.samples.borrow().iter().filter(is_match).count() as u64
+    }
+
     /// Returns the results of the ended operations that started in `interval_us` of virtual time.
     pub fn compute_statistics(&self, interval_us: Range<u64>) -> LoadStatistics {
         let (mut statistics, mut latencies_us) = (LoadStatistics::default(), Vec::new());
         for sample in self.0.samples.borrow().iter().filter(|sample| interval_us.contains(&sample.start_us)) {
             statistics.retry_count += sample.retry_count;
-            statistics.uncertain_refusal_count += u64::from(sample.is_uncertain_refusal);
             match sample.failure {
                 None => latencies_us.push(sample.latency_us),
                 Some(UnknownReason::Overloaded) => statistics.refusal_count += 1,
@@ -163,7 +167,7 @@ impl LoadState {
     async fn perform_operation(self: Rc<Self>) {
         let (handle, operation) = (self.client.get_handle(), self.generate_operation());
         let (start_us, mut retry_count) = (handle.get_time_us(), 0);
-        let (failure, is_uncertain_refusal) = loop {
+        let failure = loop {
             let gateway = self.random.borrow_mut().choose_value(&self.options.gateways);
             let result =
                 self.client.clone().call_operation(gateway, operation.clone(), self.options.timeout).await;
@@ -173,21 +177,12 @@ impl LoadState {
                 "history: {operation:?} is valid, and got {result:?}"
             );
             if failure.is_none() || retry_count + 1 == self.options.max_attempt_count {
-                break (
-                    failure,
-                    result.is_err_and(|error| error.to_string().contains("and another was refused")),
-                );
+                break failure;
             }
             retry_count += 1;
         };
         let latency_us = handle.get_time_us() - start_us;
-        self.samples.borrow_mut().push(Sample {
-            start_us,
-            latency_us,
-            retry_count,
-            failure,
-            is_uncertain_refusal,
-        });
+        self.samples.borrow_mut().push(Sample { start_us, latency_us, retry_count, failure });
     }
 
     fn generate_operation(&self) -> Operation {

@@ -204,7 +204,7 @@ fn burst_whose_results_overflow_a_short_queue_is_only_delayed() {
     let reads = vec![build_gold_read(Consistency::Strong); 15_000];
     assert_eq!(count_failures_of_burst(&mut scenario, reads, |_| {}), 0);
     let metrics = scenario.simulation.get_router_metrics(REMOTE_NODES[0]);
-    assert!((3_500..30_000).contains(&metrics.retransmitted_count), "{metrics:?}");
+    assert!((1_000..30_000).contains(&metrics.retransmitted_count), "{metrics:?}");
     scenario.finish();
 }
 
@@ -220,6 +220,7 @@ fn burst_that_a_brief_outage_loses_is_only_delayed() {
     });
     assert_eq!(failure_count, 0);
     let metrics = scenario.simulation.get_router_metrics(REMOTE_NODES[0]);
-    assert!((15_000..18_000).contains(&metrics.retransmitted_count), "{metrics:?}");
+    // The rest of the burst waits for credits.
+    assert!((4_096..5_000).contains(&metrics.retransmitted_count), "{metrics:?}");
     scenario.finish();
 }

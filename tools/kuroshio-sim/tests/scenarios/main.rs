@@ -17,6 +17,7 @@ mod limited_links;
 mod log_relocation;
 mod lost_quorum;
 mod lost_regions;
+mod many_senders;
 mod membership;
 mod move_targets;
 mod moves;

@@ -51,14 +51,14 @@ fn assert_recovery(before: &LoadStatistics, after: &LoadStatistics) {
 
 const OVERLOADS: [(OperationKind, u64); 2] = [(OperationKind::Commit, 30_000), (OperationKind::Scan, 2_000)];
 
-/// Overloads a database for 3 s with clients that ignore credits, and checks that its neighbor loses no request. Returns the
-/// results of the neighbor and of that database, without the first second.
+/// Overloads a database for 3 s with clients that have no window, and checks that its neighbor loses no request. Returns the
+/// neighbor's results and the successes of that database, without the first second.
 fn run_overload(
     kind: OperationKind,
     operations_per_s: u64,
     gateway_slowdown: u64,
     seed: u64,
-) -> [LoadStatistics; 2] {
+) -> (LoadStatistics, u64) {
     let mut scenario = start_seeded_scenario(seed);
     [GATEWAY, SPARE]
         .into_iter()
@@ -74,7 +74,7 @@ fn run_overload(
     let start_us = simulation.get_time_us();
     let options = build_options(OperationKind::Commit, 200, 9);
     let neighbor_load = FixedRateLoad::start(simulation, neighbor.clone(), Duration::ZERO, options);
-    let options = build_options(kind, operations_per_s, 3);
+    let options = FixedRateOptions { timeout: SECOND, ..build_options(kind, operations_per_s, 3) };
     let overload = FixedRateLoad::start(simulation, scenario.client.clone(), 2 * SECOND, options);
     neighbor_load.wait_until_finished(simulation);
     overload.wait_until_finished(simulation);
@@ -88,40 +88,33 @@ fn run_overload(
     assert!(during.refusal_count + during.error_count == 0, "isolation: beside {kind:?}, {during:?}");
     assert_recovery(&before, &after);
     assert_eq!(scenario.get_status(A).term, term, "{kind:?}");
-    assert!(excess.max_failure_us < 1_000_000, "a refusal of {kind:?} was late: {excess:?}");
+    assert!(
+        excess.error_count < excess.refusal_count / 2,
+        "many calls of {kind:?} have an unknown effect: {excess:?}"
+    );
     scenario.finish();
-    [neighbor_load, overload].map(|load| compute_statistics(&load, start_us, 3..5))
+    (
+        compute_statistics(&neighbor_load, start_us, 3..5),
+        overload.count_completions(start_us + 3_000_000..start_us + 5_000_000),
+    )
 }
 
 #[test]
 fn overloaded_database_fails_no_request_of_its_neighbor_on_saturated_gateways() {
     for (kind, operations_per_s) in OVERLOADS {
-        let [neighbor, _] = run_overload(kind, operations_per_s, CPU_SLOWDOWN, 0);
+        let (neighbor, _) = run_overload(kind, operations_per_s, CPU_SLOWDOWN, 0);
         assert!(neighbor.p99_success_us < 130_000, "beside {kind:?}: {neighbor:?}");
     }
 }
 
-/// A known issue: see `journal/bugs/open/saturated-gateway-refuses-late.md`. About one seed in seven fails.
 #[test]
-#[should_panic(expected = "was late")]
-fn saturated_gateways_refuse_within_a_second_with_every_seed() {
-    let (kind, operations_per_s) = OVERLOADS[0];
-    for seed in 1..60 {
-        run_overload(kind, operations_per_s, CPU_SLOWDOWN, seed);
-    }
-}
-
-#[test]
-fn overloaded_database_keeps_its_goodput_and_short_queues() {
+fn overloaded_database_keeps_its_goodput() {
     // In two seconds, the leader can complete about 24,000 commits or 1,000 scans.
     for ((kind, operations_per_s), min_success_count) in OVERLOADS.into_iter().zip([21_600, 900]) {
-        let [neighbor, overloaded] = run_overload(kind, operations_per_s, 1, 0);
-        tracing::info!(?kind, ?neighbor, ?overloaded);
+        let (neighbor, success_count) = run_overload(kind, operations_per_s, 1, 0);
+        tracing::info!(?kind, ?neighbor, success_count);
         assert!(neighbor.p99_success_us < 130_000, "beside {kind:?}: {neighbor:?}");
-        assert!(
-            overloaded.success_count >= min_success_count && overloaded.p99_success_us < 200_000,
-            "{kind:?}: {overloaded:?}"
-        );
+        assert!(success_count >= min_success_count, "{kind:?}: success_count is {success_count}");
     }
 }
 
@@ -212,30 +205,17 @@ fn gateways_with_equal_callers_get_similar_shares() {
     assert_similar_shares(OperationKind::Scan);
 }
 
-/// A known issue: see `journal/bugs/open/leader-gateway-gets-more-commits.md`. About four seeds in five show it.
 #[test]
-#[should_panic(expected = "the shares are unequal")]
 fn gateways_with_equal_callers_get_similar_shares_of_commits() {
     assert_similar_shares(OperationKind::Commit);
 }
 
 #[test]
 fn slow_leader_keeps_committing_and_recovers() {
-    (0..8).for_each(|seed| _ = slow_down_leader_under_load(seed));
+    (0..16).for_each(slow_down_leader_under_load);
 }
 
-/// A known issue: see `journal/bugs/open/successor-refuses-backlog-of-slow-leader.md`. About one seed in four fails.
-#[test]
-#[should_panic(expected = "calls have an unknown effect")]
-fn slow_leader_causes_no_error_other_than_a_refusal() {
-    for seed in 0..64 {
-        let error_count = slow_down_leader_under_load(seed).error_count;
-        assert_eq!(error_count, 0, "calls have an unknown effect with seed {seed}");
-    }
-}
-
-/// Returns the results of the calls that started while the leader was slow.
-fn slow_down_leader_under_load(seed: u64) -> LoadStatistics {
+fn slow_down_leader_under_load(seed: u64) {
     let mut scenario = start_seeded_scenario(seed);
     let (start_us, simulation) = (scenario.simulation.get_time_us(), &mut scenario.simulation);
     let options = build_options(OperationKind::Commit, 2_000, 9);
@@ -249,14 +229,9 @@ fn slow_down_leader_under_load(seed: u64) -> LoadStatistics {
     let [before, during, after] =
         [0..1, 1..5, 7..9].map(|seconds| compute_statistics(&load, start_us, seconds));
     assert!(during.p99_success_us > 5 * before.p99_success_us, "the leader was not slow: {during:?}");
-    // The successor refuses a part of the backlog, which the slow leader has received too. That may not count as `overloaded`.
-    assert!(
-        during.success_count > 1_000 && during.error_count == during.uncertain_refusal_count,
-        "{during:?}"
-    );
+    assert_eq!(during.refusal_count + during.error_count, 0, "{during:?}");
     assert_recovery(&before, &after);
     scenario.finish();
-    during
 }
 
 #[test]

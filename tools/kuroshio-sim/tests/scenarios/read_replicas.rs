@@ -282,9 +282,7 @@ fn records_of_string_ids_do_not_count_toward_the_size_of_a_copy() {
     scenario.finish();
 }
 
-/// Shows journal/bugs/open/sudden-reads-are-refused.md.
 #[test]
-#[should_panic(expected = "reads were refused while the read replicas loaded")]
 fn sudden_reads_within_the_capacity_of_the_read_replicas_are_not_refused() {
     let mut scenario = start_scenario(|setup| {
         setup.config = SimulationConfig::new(&[12], 0.0);

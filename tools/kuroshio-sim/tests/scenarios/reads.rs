@@ -64,7 +64,8 @@ fn new_leader_serves_no_read_before_its_first_entry_commits() {
 fn isolated_leader_exposes_none_of_40_000_speculated_bundles() {
     const BUNDLE_COUNT: u64 = 40_000;
     // All bundles must be evaluated before the leader notices the partition.
-    let mut scenario = Scenario::start(|setup| setup.config.cpu_slowdown = 0);
+    let mut scenario =
+        Scenario::start(|setup| (setup.config.cpu_slowdown, setup.config.router.min_allowance) = (0, 50_000));
     scenario.commit_increments(1);
     scenario.simulation.partition_nodes(&[A], LinkFault::Drop);
     let mut operations: Vec<_> = (0..BUNDLE_COUNT).map(|_| scenario.build_increment()).collect();

@@ -1,5 +1,7 @@
 # A sudden load on one database is refused until its read replicas have loaded
 
+**Fixed** by [credits](../../decisions/credits.md), which refuse a call only near its deadline. The text below describes `a86b05b0`.
+
 Found by model-run [measurements](../../measurements/popular-title.md), in which 80,000 to 100,000 calls were refused in 2 to 3 s.
 
 - **Cause.** Read replicas start only once the load exists, and load from followers that it has saturated.

@@ -1,5 +1,7 @@
 # The gateway on the leader's node gets about twice the commits of another
 
+**Fixed** by [credits](../../decisions/credits.md), which refuse a call only near its deadline. The text below describes `a86b05b0`.
+
 Found by model-run seeds. It is the remainder of a [fixed bug](../fixed/gateways-get-unequal-shares.md), and no caller gets an error.
 
 - **Cause.** The pipeline takes several hundred bundles of a database, so a backlog of that size waits there in FIFO order, and not in the leader's fair queue.

@@ -1,5 +1,7 @@
 # Callers with a bounded concurrency are refused if they start gradually
 
+**Fixed** by [credits](../../decisions/credits.md), which refuse a call only near its deadline. The text below describes `a86b05b0`.
+
 **Open** for long waits. Found by model-run tests of the overload fixes.
 
 - **Cause.** Three intervals of growth started an overload at any wait above 30 ms.

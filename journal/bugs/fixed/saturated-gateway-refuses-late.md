@@ -1,5 +1,7 @@
 # A saturated gateway can take over a second to refuse a commit
 
+**Fixed** by [credits](../../decisions/credits.md), which refuse a call only near its deadline. The text below describes `a86b05b0`.
+
 Found by the simulator, in other seeds of `overloaded_database_fails_no_request_of_its_neighbor_on_saturated_gateways`. It is partly fixed.
 
 - **Symptom.** Clients that ignore credits offer 30,000 commits/s through two saturated gateways. The slowest refusal takes up to 1.2 s.

@@ -1,5 +1,7 @@
 # The successor of a slow leader refuses calls that the former leader has received
 
+**Fixed** by [credits](../../decisions/credits.md), which refuse a call only near its deadline. The text below describes `a86b05b0`.
+
 Found by a model-run review of `slow_leader_keeps_committing_and_recovers`, which had forbidden this in one seed.
 
 - **Symptom.** The leader's CPU becomes 20 times slower under 2,000 commits/s. After its replacement, hundreds of 8,000 calls can end as `unavailable`, and about 2,000 as `overloaded`.
