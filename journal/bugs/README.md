@@ -205,6 +205,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [One empty 404 made `backup` replace a backup of format version 1](fixed/empty-404-replaces-earlier-backup.md)
 - [A released backup of an empty database could be neither restored nor extended](fixed/empty-backup-cannot-be-opened.md)
 - [A `delete_range` of an empty range made a low disk refuse all deletes and pops](fixed/empty-range-deletion-exhausts-disk.md)
+- [A replica without data forgot its removal, so a survivor needed `--accept-data-loss`](fixed/empty-replica-forgets-its-removal.md)
 - [A database that was scanned before its first commit was restored 2^48 too high](fixed/empty-scan-inflates-restored-sequence.md)
 - [Answered feed polls leave polls behind that fill the router and refuse every tenant](fixed/ended-polls-fill-router.md)
 - [A refused `enqueue` took 24 times the memory of its body](fixed/enqueue-fields.md)

@@ -53,7 +53,7 @@ The run was stopped before its end, so its number of seeds is unknown. Two faile
 | Seed | Violation | Cause |
 |---|---|---|
 | 30001501 | A former learner did not leave the shard | The check. The learner had four entries that the survivor of an override lacked, and the next target excluded it. Such a replica [keeps its data](../bugs/fixed/histories-that-meet-retire-one-side.md) until the operator erases it. The runbook said that only of `--accept-data-loss` |
-| 30004038 | A shard of two voters did not resume | The product, in a new variant of [a known issue](../bugs/open/restart-beside-empty-disk-stops-shard.md#after-a-power-loss-during-a-removal-the-confirmation-does-not-suffice) that needs `--accept-data-loss`. The simulated operator only confirmed disks |
+| 30004038 | A shard of two voters did not resume | The product, in a new variant of [a known issue](../bugs/fixed/empty-replica-forgets-its-removal.md) that needs `--accept-data-loss`. The simulated operator only confirmed disks |
 
 The check now accepts a retained replica outside the target, if the operator has overridden that shard and the replica's last entry is not committed. The operator accepts a loss of data
 only in the state of 30004038, 60 s after the faults, and the audits still require every commit. Both seeds pass with that.

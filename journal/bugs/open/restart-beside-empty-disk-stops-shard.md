@@ -18,13 +18,3 @@ which the fault model does not cover, so an unaided resume would break no stated
 | A record in memory that shows that only the process has restarted | A former machine [keeps it](../fixed/unconsumed-stop-records-fork.md) |
 | Resume if a graceful stop has written its last position to the remote watermark | An image from that stop matches it, until the next run's term has reached the watermark. Each start would have to wait for that write, and control shards would wait for each other |
 | With two voters, acknowledge a commit only once a third node has stored its position | This is the redesign with witnesses. The script's cluster has no third node that runs, so it would refuse its commits |
-
-## After a power loss during a removal, the confirmation does not suffice
-
-Found by the simulator's seed 30004038 at `0f659f8a`. `survivor_that_restarts_during_the_removal_of_a_lost_voter_resumes_after_a_confirmation` shows it, in 6 of its 16 runs.
-
-- **Seen.** C loses its disk, and A and B commit its removal. B loses its power at once. C leaves the shard, and so is ready again. A then loses its disk. B has every commit, but waits for A and C, also after
-  `--confirm-current-disks`. After `--accept-data-loss`, which the runbook names for two joining nodes of three, it resumes with every commit.
-- **Cause.** The power loss took B's unsynced record that the removal is committed. C left without stored data, so it wrote no tombstone, and a start does not adopt a watermark's membership. For B, the three voters
-  may still be current, and A and C may have committed without it.
-- **Not tried.** C could write a tombstone although it has no data, and B could ask it. That changes the removal of every replica that was opened only for a message, and the shard would still need the operator.

@@ -140,11 +140,10 @@ fn simulate_seed(seed: u64) -> RunReport {
     let database_count = random.random_range(shards.len()..=shards.len() + 1);
     let operations_per_s = random.choose_value(&[100, 300, 700]) / (duration_s * database_count as u64);
     let (mut creations, mut loads, mut movers) = (Vec::new(), Vec::new(), Vec::new());
-    let (mut clients, mut overload) = (Vec::new(), None);
+    let mut overload = None;
     for (id, &shard) in (FIRST_DATABASE_ID..).zip(shards.iter().cycle()).take(database_count) {
         let route = Route { shard, database: DatabaseId(id) };
         let client = DatabaseClient::new(&simulation, route, draw_settings(&mut random));
-        clients.push(client.clone());
         creations.push(simulation.spawn_task(None, client.clone().create_database()));
         if shards.len() > 1 && random.random() {
             movers.push(MoveWorkload::start(&mut simulation, client.clone(), shards.clone()));
@@ -165,7 +164,6 @@ fn simulate_seed(seed: u64) -> RunReport {
     simulation.start_fault_schedule();
     simulation.run_for(Duration::from_secs(duration_s));
     simulation.end_faults();
-    simulation.schedule_loss_acceptance(shards, clients);
     loads.iter().for_each(Load::stop_operations);
     movers.iter().for_each(MoveWorkload::stop_moves);
     catalog_workload.iter().for_each(CatalogWorkload::stop_operations);

@@ -34,6 +34,8 @@ pub(super) struct Lifecycle {
     invitation: Option<Membership>,
     /// Whether the log or the store holds anything of the shard, apart from a tombstone.
     pub has_stored_data: bool,
+    /// The version of the committed membership at the opening.
+    opened_version: u64,
     /// The newest entry of the log that a leader has confirmed to be committed.
     pub confirmed_position: Option<EntryPosition>,
     /// The entry that a leader has last refused to confirm. It affects only the status.
@@ -43,12 +45,13 @@ pub(super) struct Lifecycle {
 }
 
 impl Lifecycle {
-    pub fn new(peers: &[NodeId], has_stored_data: bool) -> Self {
+    pub fn new(peers: &[NodeId], has_stored_data: bool, opened_version: u64) -> Self {
         Self {
             peers: peers.to_vec(),
             query_us: 0,
             invitation: None,
             has_stored_data,
+            opened_version,
             confirmed_position: None,
             refused_position: None,
             voter_notice: None,
@@ -139,9 +142,11 @@ impl Replica {
             self.recovery = Default::default();
             self.role.enter_role(RoleState::new_follower());
         }
-        let has_stored_data = self.lifecycle.has_stored_data;
+        // This node may be the last that knows its removal to be committed, so it stores that even without any data.
+        let needs_tombstone = self.lifecycle.has_stored_data
+            || self.context.history.committed.version > self.lifecycle.opened_version;
         self.release_held_messages();
-        let removal = if has_stored_data { Removal::AwaitingStore } else { Removal::DeletingLog };
+        let removal = if needs_tombstone { Removal::AwaitingStore } else { Removal::DeletingLog };
         self.role.enter_role(RoleState::Removing(removal));
     }
 

@@ -177,6 +177,7 @@ impl Replica {
             (state.term, state.vote, state.base)
         });
         let (log, is_log_complete) = load_log(base, entries, &mut history)?;
+        let opened_version = history.committed.version;
         let is_log_usable = is_log_complete && !is_installing && log.contains_position(applied.position);
 
         let raft_config = raft::Config {
@@ -224,7 +225,7 @@ impl Replica {
             written_state: None,
             recovery: Default::default(),
             rollback_guard: Default::default(),
-            lifecycle: Lifecycle::new(peers, has_stored_data),
+            lifecycle: Lifecycle::new(peers, has_stored_data, opened_version),
             election: Default::default(),
             stalls: Default::default(),
             log_monitor: Default::default(),

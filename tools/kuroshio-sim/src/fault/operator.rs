@@ -4,17 +4,15 @@ use std::time::Duration;
 
 use kuroshio_core::ShardInput;
 use kuroshio_proto::{DatabaseId, NodeId, Now, Operation, Route, ShardId, ShardOperation};
-use kuroshio_replica::{MissingEvidence, Replica, Role};
+use kuroshio_replica::{MissingEvidence, Replica};
 
 use crate::environment::Environment;
 use crate::node::ProcessInput;
 use crate::random::Draw;
-use crate::{DatabaseClient, RarePath, Simulation, TaskResult};
+use crate::{RarePath, Simulation, TaskResult};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// The time after the faults by which a shard that needs no override has long resumed.
-const LOSS_ACCEPTANCE_DELAY: Duration = Duration::from_secs(60);
 
 impl Environment {
     /// Confirms the disk of `node` until its replica of `shard` no longer waits for that. The operator does not examine the disk,
@@ -92,40 +90,6 @@ impl Simulation {
     /// The same, even if commits are lost.
     pub fn accept_data_loss(&mut self, shard: ShardId, node: NodeId, absent: Vec<NodeId>) {
         self.call_replica(shard, node, move |replica, now| replica.accept_data_loss(now, &absent));
-    }
-
-    /// Accepts a loss of data on each [`Self::find_unconfirmed_survivor`] after [`LOSS_ACCEPTANCE_DELAY`], as the runbook says.
-    /// The audits and the histories of `clients` still require every commit.
-    pub(crate) fn schedule_loss_acceptance(&mut self, shards: Vec<ShardId>, clients: Vec<DatabaseClient>) {
-        self.schedule_action(LOSS_ACCEPTANCE_DELAY, move |simulation| {
-            for shard in shards {
-                if let Some(survivor) = simulation.find_unconfirmed_survivor(shard) {
-                    clients.iter().for_each(DatabaseClient::record_accepted_loss);
-                    simulation.accept_data_loss(shard, survivor, Vec::new());
-                }
-            }
-        });
-    }
-
-    /// Returns the restarted one of two voters, if the other has lost its disk, and no node knows any longer that the removal
-    /// of a third one with a lost disk is committed. The survivor cannot exclude that those two have committed without it.
-    fn find_unconfirmed_survivor(&mut self, shard: ShardId) -> Option<NodeId> {
-        let audit = self.environment.auditor.get_shard(shard);
-        let [first, second] = audit.voters[..] else { return None };
-        let learners = audit.learners.clone();
-        let has_lost_replica = |node| {
-            self.get_status(shard, node).is_some_and(|status| status.lacks_vote && status.last_index == 0)
-        };
-        [(first, second), (second, first)].into_iter().find_map(|(survivor, other)| {
-            let status = self.get_status(shard, survivor)?;
-            let is_removed = |node: &NodeId| *node != other && !learners.contains(node);
-            let is_waiting = status.role == Role::Recovering
-                && status.voters == [first, second]
-                && self.environment.fault_model.list_damaged_shards(other).contains(&shard)
-                && status.waiting_for.contains(&other)
-                && status.waiting_for.iter().copied().filter(is_removed).any(has_lost_replica);
-            is_waiting.then_some(survivor)
-        })
     }
 
     /// Lets the replica of `shard` on `node` continue without any of its voters.

@@ -75,23 +75,10 @@ fn start_with_unconfirmed_removal(seed: u64) -> Scenario {
 }
 
 #[test]
-#[should_panic(expected = "the confirmed survivor does not resume")]
 fn survivor_that_restarts_during_the_removal_of_a_lost_voter_resumes_after_a_confirmation() {
     for seed in 0..16 {
-        let Scenario { mut simulation, shard, .. } = start_with_unconfirmed_removal(seed);
-        simulation.force_recovery(shard, B, Vec::new());
-        let has_leader =
-            simulation.run_until(20 * SECOND, |simulation| simulation.find_leader(shard).is_some());
-        assert!(has_leader, "the confirmed survivor does not resume");
-    }
-}
-
-#[test]
-fn survivor_that_restarts_during_the_removal_of_a_lost_voter_keeps_its_commits_after_an_accepted_loss() {
-    for seed in 0..16 {
         let mut scenario = start_with_unconfirmed_removal(seed);
-        scenario.simulation.accept_data_loss(scenario.shard, B, Vec::new());
-        scenario.client.record_accepted_loss();
+        scenario.simulation.force_recovery(scenario.shard, B, Vec::new());
         assert_resumed(scenario, &[]);
     }
 }
