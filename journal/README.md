@@ -32,6 +32,7 @@ fixed bug. [Their index](bugs/README.md) lists every file. See also the [bugs th
 - [Elections on saturated nodes](decisions/elections.md)
 - [The cost of wake-ups, and tail latency on one machine](decisions/event-coalescing.md)
 - [Passing expired rows and tombstones once](decisions/expired-rows.md)
+- [Expressions in bundles, and delayed entries](decisions/expressions.md)
 - [Failure domains](decisions/failure-domains.md)
 - [Feed pages on followers](decisions/feed-fan-out.md)
 - [Feed relays, filters and shared streams](decisions/feed-relays.md)
