@@ -47,7 +47,7 @@ fixed bug. [Their index](bugs/README.md) lists every file. See also the [bugs th
 - [KV Connect at most once, and the cost of each client interface](decisions/kv-connect.md)
 - [Equal results on Kuroshio and on Deno's local store](decisions/kv-differential.md)
 - [Writes without a request id, behind proxies and from other runtimes](decisions/kv-resend-guard.md)
-- [A database larger than a disk: remote values against key ranges](decisions/large-databases.md)
+- [A database larger than a disk: partitions behind two write buffers](decisions/partitions.md), which replaces [remote values](decisions/large-databases.md)
 - [Values of 256 KiB, and one round trip for large messages](decisions/large-messages.md)
 - [Large values beside small commits](decisions/large-values.md)
 - [A learner's log does not restrict its vote](decisions/learner-votes.md)

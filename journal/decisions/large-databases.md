@@ -1,6 +1,6 @@
 # A database larger than a disk: remote values against key ranges
 
-Every figure here is computed from the stated assumptions. Nothing was built or measured.
+[Partitions](partitions.md) have replaced this decision. Every figure here is computed from the stated assumptions. Nothing was built or measured.
 
 ## The problem
 

@@ -38,7 +38,7 @@ pub struct PipelineConfig {
     pub buffers: BufferConfig,
 }
 
-/// The limits of the write buffers of large databases.
+/// The limits of the write buffers of large databases. See `journal/decisions/partitions.md`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct BufferConfig {
     /// The `size_bytes` from which a database gets partitions. `u64::MAX` suits a host that drives no checkpoints.

@@ -1,0 +1,70 @@
+# A database larger than a disk: partitions behind two write buffers
+
+This entry replaces [remote values](large-databases.md). It covers the design and the owner's side; [the driver and the fetcher](checkpoint-driver.md) have their own.
+All tests and figures are model-run. (E) marks an estimate.
+
+## The problem
+
+A database had to fit on one node. The customer's largest has about 700 GB, and some 30 databases, a third of the data, fit on no machine with 25 GB. A commit must keep its one
+round trip and its gapless number, so a database keeps one sequencer and one log in any design.
+
+## The options
+
+The case is 690 GB with 7,000 commits/s on uniform keys. Triples are for rows of 64 B / 1 KB / 100 KB. All cells are (E).
+
+| | Remote values | Pages of 32 KiB | A log stream to ranges | Sorted files | **Partitions behind buffers** |
+|---|---|---|---|---|---|
+| The owner's index, GB | 690 / 43 / 0.4 | 2.1 / 2.1 / 0.7, and filters of 13.5 / 0.8 / 0 | 0 | 13.5 / 0.8 / 0 | **0** |
+| Bytes replicated per updated byte | 1 | 40 / 20 / 1 | 1 | 15 to 40 | **1** |
+| Fetches per cold get; set; add | 1; 0; 0 | 1; 1; 1 | 1; 1; 1 | 1 to 3 | 1; 1; 1 |
+| Fetches per scan of 100 | 100 | 1 / 4 / 100 | 1 | 1 per level | 1 |
+| Garbage collection | Per value | Per page | Per version | Per file | **None** |
+| New replication protocol | No | No | Yes | Yes | **No** |
+
+- Remote values, the earlier choice, hold neither the 64 B nor the 1 KB case.
+- Pages fail on random updates. With a buffer of 8 GB and the best eviction order, a model rewrote 145 MB/s for rows of 1 KB. Pages of 4 KiB cut the factor to 3.8, and need 17 GB of fences.
+- Partitions pay a fetch even for a blind set, because the quota and the deadline index need the old row.
+
+## The decision
+
+The database's shard, its *owner*, keeps the sequencer, the log, the feed, the records of UUIDv7s and the latest writes. Rows, deadlines, string ids and the index of purges form one key space,
+whose ranges are hidden ordinary databases. The state is the active buffer over the frozen buffer over those partitions. A checkpoint freezes the active buffer, writes it out and drops it.
+
+1. A frozen buffer never changes. A freeze and a drop are batches without a sequence number.
+2. Each bundle to a partition checks and advances its control row, `(checkpoint id, cursor or complete, range)`.
+3. A fetch is accepted only if that row covers its keys, and is `(base_id, complete)` or has `frozen_id`. The ids **and the map** are those of the reader's own snapshot.
+4. A drop needs all partitions complete, and unchanged `frozen_id` and `map_version`.
+5. So does the installation of a map.
+6. If the required fetch of a stamped bundle fails, its number becomes an empty system bundle, and its id gets no record.
+7. An emptied system bundle voids the plan of its maintenance run. Otherwise a cursor passes keys that were not removed, and purged rows reappear.
+
+During a flush, a partition differs from the previous checkpoint only in keys of the frozen buffer, which hides them from every reader that has `frozen_id`. All other readers are refused.
+So `PartitionedSnapshot` is an ordinary snapshot, and no operation has a second implementation. A spike showed this with 86 changed lines, and a model of the protocol had no violation in 10,000 seeds.
+Two of the spike's first attempts failed, and became rules: a repeated maintenance scan had consumed its input, and silently lost purges; and a flush without a cursor completed over lost commits.
+
+## What changed while building it
+
+- **The map has holes,** in which the base is empty. The first checkpoint, appended keys and the removal of empty partitions are then one case. In return the map is no longer only a hint, so a reader loads it from its snapshot.
+- **The pipeline freezes by itself,** by size, by age, or when a purge or an erasure has ended. It derives the id from its epoch and batch. An id from the driver could have been replayed by a delayed request after a loss of commits, and so have named two buffers.
+- **A checkpoint's batches bypass the sequencer.** They commute with bundles, and a drop must not wait behind the bundles that a full buffer holds up.
+- **A task that lacks a record is parked with its snapshot,** and runs again from its cursor or from its start. The snapshot frees the records that the last attempt did not read, so no task needs its own eviction. After a miss, a task reads its other
+  known keys and ranges only to request them, which gives one round.
+- **Bundles load their named keys before the stamp.** A queue model with fetches of 2.5 ms and 2% slow nodes gave an added commit delay (p50 / p99) of 81 / 102 ms after the stamp, 10 / 68 with hedging, and 3.5 / 12 before it.
+  The plan had a separate cache with control rows. The overlay's tickets, which the loads of ranked sets already used, do the same.
+- **Hidden ranges.** The store's live scan cannot read a buffer, because an expired row there still hides an older one. So a merged scan passes every marker, and fetches the rows behind it. It remembers the ranges in which the lower layers show nothing.
+  There it reads only the active buffer, whose markers count as expired, so the store's index of gaps skips them. Behind 44,000 popped rows, the first read takes up to 30 rounds and later ones one.
+  Maintenance needs the same: each run over rows with one deadline starts at that deadline again.
+- **Followers fetch too,** and keep 4 MiB of records per shard by checkpoint id. What a key held at a checkpoint never changes, so nothing invalidates them.
+- **A deletion takes one range deletion per table,** because ten sections would have slowed every shard.
+- **The descriptor has tagged optional fields** (version 8). It keeps the earlier form unless it has a new field, so the encoder needs no cluster version.
+
+Two bugs appeared only under random schedules. A preload that started in the completion of a job cached a store snapshot between two turns, so a later task read a state before the applied one (1 of 400 seeds); an assertion now excludes that.
+And a freeze that became due between the evaluation and the apply of a drop was never scheduled (the simulator).
+
+## Measurements
+
+MEASUREMENTS
+
+## What remains
+
+REMAINS
