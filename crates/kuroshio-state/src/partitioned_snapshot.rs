@@ -72,7 +72,7 @@ pub struct PartitionedSnapshot {
     /// The first read of the base loads it.
     map: OnceLock<Arc<PartitionMap>>,
     base: Mutex<FetchedBase>,
-    /// Those that this snapshot has found. Later snapshots may raise the conditions of the shared ones.
+    /// Those from before this snapshot, and those that it has found. Later snapshots raise the conditions of the shared ones.
     hidden_ranges: Mutex<HiddenRanges>,
     /// Those without any record. The store skips markers only in live scans, and each attempt of a task would pass them again.
     empty_ranges: Mutex<HiddenRanges>,
@@ -82,6 +82,7 @@ impl PartitionedSnapshot {
     /// Wraps the `local` records of the database at `key_space`.
     pub fn new(local: Arc<dyn StoreSnapshot>, key_space: KeySpace, cache: Arc<BaseCache>) -> Self {
         let (version, map) = (OnceLock::new(), OnceLock::new());
+        let hidden_ranges = Mutex::new(cache.hidden_ranges.lock().clone());
         Self {
             local,
             key_space,
@@ -89,7 +90,7 @@ impl PartitionedSnapshot {
             version,
             map,
             base: Mutex::default(),
-            hidden_ranges: Mutex::default(),
+            hidden_ranges,
             empty_ranges: Mutex::default(),
         }
     }

@@ -20,7 +20,7 @@ use kuroshio_storage::StorageError;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Database;
-use crate::context::Context;
+use crate::context::{Context, PollKey};
 use crate::gate::{Query, QueryKind, Waiter, encode_database_not_found};
 use crate::job::Task;
 use crate::maintenance::Floors;
@@ -31,6 +31,7 @@ use crate::sequencer::FinalEffect;
 pub(super) struct CheckpointState {
     /// The frozen buffer for which the host has an assignment.
     pub assigned_id: Option<CheckpointId>,
+    freeze_timer: Option<PollKey>,
     /// The steps that are answered once this `batch_count` is applied.
     pub waiting_steps: Vec<(u64, Query)>,
 }
@@ -140,10 +141,10 @@ impl Database {
             && header.loss_count >= context.get_loss_count()
     }
 
-    /// Returns the quorum time from which the active buffer is frozen, if it can be.
-    pub(super) fn get_freeze_time_ms(&self, context: &Context) -> Option<u64> {
+    /// Returns the time until the active buffer is frozen, if it can be.
+    fn get_freeze_delay_ms(&self, context: &Context) -> Option<u64> {
         let (Descriptor { header, contents, .. }, config) = (&self.evaluated, &context.config.buffers);
-        let time_ms = match contents.buffers.as_deref() {
+        let delay_ms = match contents.buffers.as_deref() {
             None => (contents.size_bytes >= config.max_local_database_bytes.max(1)
                 && context.config.cluster_version >= ProtocolVersion::V9
                 && header.settings.load_id != Some(PARTITION_LOAD_ID)
@@ -152,9 +153,13 @@ impl Database {
             Some(buffers) if buffers.layout.frozen_id.is_some() => return None,
             Some(BufferState { active, .. }) if active.purge_count + active.erasure_count > 0 => 0,
             Some(BufferState { active, .. }) if active.size_bytes >= config.freeze_bytes.max(1) => 0,
-            Some(BufferState { active, .. }) => active.start_time_ms?.saturating_add(config.freeze_age_ms),
+            // A start in the future shows that a clock was wrong.
+            Some(BufferState { active, .. }) => {
+                (context.quorum_time.estimate_ms.checked_sub(active.start_time_ms?))
+                    .map_or(0, |age_ms| config.freeze_age_ms.saturating_sub(age_ms))
+            }
         };
-        self.may_change_buffers(context).then_some(time_ms)
+        self.may_change_buffers(context).then_some(delay_ms)
     }
 
     /// Returns the frozen buffer that the host has yet to learn of. Every new snapshot of this leader includes it.
@@ -180,8 +185,21 @@ impl Database {
         }
     }
 
+    /// Freezes the active buffer if that is due, and otherwise sets a monotonic timer, which no correction of the clocks delays.
     pub(super) fn freeze_due_buffer(&mut self, context: &mut Context) {
-        if self.get_freeze_time_ms(context).is_none_or(|time_ms| time_ms > context.quorum_time.confirmed_ms) {
+        let (delay_ms, now_us) = (self.get_freeze_delay_ms(context), context.now.monotonic_us);
+        let is_due = delay_ms.is_some_and(|delay_ms| {
+            delay_ms == 0 || self.checkpoints.freeze_timer.is_some_and(|(time_us, _)| time_us <= now_us)
+        });
+        if let Some(delay_ms) = delay_ms.filter(|_| !is_due && self.checkpoints.freeze_timer.is_none()) {
+            // No request has the arrival number 0.
+            let key = (now_us.saturating_add(delay_ms.saturating_mul(1000)), 0);
+            self.checkpoints.freeze_timer = Some(key);
+            context.poll_timers.insert((key, self.id));
+        } else if let Some(key) = self.checkpoints.freeze_timer.take_if(|_| is_due || delay_ms.is_none()) {
+            context.poll_timers.remove(&(key, self.id));
+        }
+        if !is_due {
             return;
         }
         // No other history of any database derives the same id.

@@ -27,7 +27,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use kuroshio_admission::{DiskPriority, Reservation, release_bytes};
 use kuroshio_proto::{DatabaseId, FenceSet, Key};
-use kuroshio_state::format::descriptor::{Descriptor, Header, select_earliest};
+use kuroshio_state::format::descriptor::{Descriptor, Header};
 use kuroshio_state::{DatabaseLoad, DatabaseUsage};
 use kuroshio_storage::StorageError;
 
@@ -430,10 +430,7 @@ impl Database {
             return;
         }
         self.reserve_purge_run(context);
-        // The turn after the timer performs the freeze. A time in the past would let the timer fire repeatedly before it.
-        let freeze_time_ms =
-            self.get_freeze_time_ms(context).map(|time_ms| time_ms.max(context.quorum_time.confirmed_ms + 1));
-        if let Some(time_ms) = select_earliest(self.get_maintenance_time_ms(context), freeze_time_ms) {
+        if let Some(time_ms) = self.get_maintenance_time_ms(context) {
             context.schedule.schedule_database(self.id, time_ms);
         }
     }

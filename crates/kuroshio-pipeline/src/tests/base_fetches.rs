@@ -260,6 +260,42 @@ fn only_the_first_read_behind_popped_rows_fetches_them() {
 }
 
 #[test]
+fn freeze_and_later_reads_leave_a_read_the_hidden_ranges_of_its_snapshot() {
+    let mut host = start_cold_host(3000);
+    host.partitions.is_driver_stopped = true;
+    let ranges = vec![build_scan(KeyRange::from_prefix(&key!["queue"]), 1, false)];
+    let read = Operation::Read(ReadRequest { ranges, ..ReadRequest::default() });
+    (0..3).for_each(|_| _ = host.execute_mutations(vec![build_pop(900, None)]).unwrap());
+    count_rounds(&mut host, read.clone());
+
+    // The first read waits for its page, while a second one extends the hidden range in a later state.
+    host.execute_mutations(vec![build_pop(1, None)]).unwrap();
+    let token = host.send_request(DATABASE, read.clone());
+    let fetches = host.run_without_fetches();
+    host.execute_mutations(vec![build_pop(40, None)]).unwrap();
+    count_rounds(&mut host, read.clone());
+    (host.partitions.fetches, host.partitions.scanned_record_count) = (fetches, 0);
+    host.run_until_idle();
+    assert_eq!(
+        host.replies[&token].as_ref().unwrap().get_read().unwrap().ranges[0].entries[0].key,
+        key!["queue", 2701]
+    );
+
+    // The markers are now frozen, and the partitions still have their rows.
+    host.partitions.is_driver_stopped = false;
+    let checkpoint_count = host.partitions.checkpoint_count;
+    while host.partitions.checkpoint_count == checkpoint_count {
+        host.complete_pending_steps();
+        host.advance_pipeline();
+    }
+    host.partitions.is_driver_stopped = true;
+    let (response, _) = count_rounds(&mut host, read);
+    assert_eq!(response.get_read().unwrap().ranges[0].entries[0].key, key!["queue", 2741]);
+    let record_count = host.partitions.scanned_record_count;
+    assert!(record_count < 200, "record_count is {record_count}, expected none of the popped rows");
+}
+
+#[test]
 fn expiry_of_rows_with_one_deadline_fetches_each_once() {
     let (mut host, row_count) = (start_offloaded_host(), 100_000);
     let expiry = Some(Expiry::AtMs(host.now.wall_ms + 1000));

@@ -76,6 +76,24 @@ fn database_converts_at_its_size_and_then_freezes_by_size_and_by_age() {
 }
 
 #[test]
+fn corrected_clock_delays_no_freeze() {
+    for changes_leader in [false, true] {
+        let mut host =
+            start_host_with_buffers(BufferConfig { max_local_database_bytes: 0, ..BufferConfig::default() });
+        write_row(&mut host, 0, 10);
+        host.advance_time(3_600_000);
+        write_row(&mut host, 1, 10);
+        host.now.wall_ms -= 3_600_000;
+        if changes_leader {
+            host.change_epoch(0);
+        }
+        host.advance_time(BufferConfig::default().freeze_age_ms);
+        host.run_until_idle();
+        assert_eq!(host.partitions.checkpoint_count, 2);
+    }
+}
+
+#[test]
 fn no_database_converts_before_cluster_version_9() {
     let config =
         PipelineConfig { cluster_version: ProtocolVersion::V8, ..offload_config(PipelineConfig::default()) };

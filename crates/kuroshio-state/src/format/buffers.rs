@@ -88,6 +88,11 @@ pub struct BufferLayout {
 }
 
 impl BufferLayout {
+    /// Returns the checkpoint over whose state the active buffer lies.
+    pub fn get_latest_id(&self) -> CheckpointId {
+        self.frozen_id.unwrap_or(self.base_id)
+    }
+
     /// Returns the slot of the frozen buffer, if there is one.
     pub fn get_frozen_slot(&self) -> Option<Slot> {
         self.frozen_id.map(|_| self.active_slot.get_opposite())

@@ -69,7 +69,7 @@ impl RecordCache {
             return None;
         }
         let value = value.clone();
-        if index > 0 || *id != layout.frozen_id.unwrap_or(layout.base_id) {
+        if index > 0 || *id != layout.get_latest_id() {
             self.insert_record(layout, key, value.as_deref());
         }
         Some(value)
@@ -85,7 +85,7 @@ impl RecordCache {
             (self.generations[1], self.current_bytes) = (std::mem::take(&mut self.generations[0]), 0);
         }
         self.current_bytes += size_bytes;
-        let record = (layout.frozen_id.unwrap_or(layout.base_id), value.map(Bytes::copy_from_slice));
+        let record = (layout.get_latest_id(), value.map(Bytes::copy_from_slice));
         self.generations[0].insert(Key::copy_from_slice(key), record);
     }
 }

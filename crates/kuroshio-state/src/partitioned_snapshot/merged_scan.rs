@@ -8,7 +8,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_proto::{Key, KeyRange};
+use kuroshio_proto::{CheckpointId, Key, KeyRange};
 use kuroshio_storage::{Direction, LiveScan, ReadError, ReadMode, ScanEnd, ScanVisitor};
 
 use super::fetched_base::{Page, begins_within};
@@ -60,7 +60,7 @@ struct HiddenRun {
 #[derive(Clone, Copy)]
 enum LowerLayers<'a> {
     Hidden,
-    /// A hole of the map has no page.
+    /// There is no page in a hole of the map, or where the frozen buffer hides the base.
     Visible(Option<&'a Page>),
 }
 
@@ -76,6 +76,8 @@ pub(super) struct MergedScan<'a, 'b> {
     /// The store key of the last visited record.
     store_key: StoreKey,
     passed_count: usize,
+    /// The latest deadline among the rows of the base that the scan has skipped without a fetch.
+    skipped_deadline_ms: u64,
     run: HiddenRun,
 }
 
@@ -101,20 +103,29 @@ impl<'a, 'b> MergedScan<'a, 'b> {
             remainder,
             store_key,
             passed_count: 0,
+            skipped_deadline_ms: 0,
             run,
         }
     }
 
     /// Visits the records until the visitor breaks. With `live`, it omits expired rows, and may be interrupted.
     pub fn visit_records(mut self, live: Option<LiveScan<'_>>) -> Result<ScanEnd, ReadError> {
+        let layout = self.version.layout;
         while !self.remainder.is_empty() {
             let flow = if let Some(segment) = self.find_empty_part().filter(|_| live.is_none()) {
                 Continue(self.get_far_bound(&segment))
-            } else if let Some(segment) = self.find_hidden_part(&self.remainder, live) {
+            } else if let Some((segment, _)) =
+                self.find_hidden_part(layout.get_latest_id(), &self.remainder, live)
+            {
                 match live {
                     Some(scan) => self.visit_hidden_segment(&segment, scan)?,
                     None => self.merge_segment(&segment, LowerLayers::Hidden, None)?,
                 }
+            } else if let Some((segment, time_ms)) =
+                self.find_hidden_part(layout.base_id, &self.remainder, live)
+            {
+                self.skipped_deadline_ms = self.skipped_deadline_ms.max(time_ms);
+                self.merge_segment(&segment, LowerLayers::Visible(None), live)?
             } else {
                 let (segment, page) = self.find_segment()?;
                 self.merge_segment(&segment, LowerLayers::Visible(page.as_deref()), live)?
@@ -149,14 +160,25 @@ impl<'a, 'b> MergedScan<'a, 'b> {
     }
 
     fn find_empty_part(&self) -> Option<KeyRange> {
-        self.snapshot.empty_ranges.lock().find_part(&self.version, 0, &self.remainder, self.direction)
+        let state = (self.version.layout.get_latest_id(), &self.version, 0);
+        self.snapshot
+            .empty_ranges
+            .lock()
+            .find_part(state, &self.remainder, self.direction)
+            .map(|(part, _)| part)
     }
 
-    fn find_hidden_part(&self, range: &KeyRange, live: Option<LiveScan<'_>>) -> Option<KeyRange> {
-        let time_ms = live.map_or(0, |scan| scan.time_ms);
+    /// Returns the first part of `range` if the buffers hide the state of `checkpoint_id` there.
+    fn find_hidden_part(
+        &self,
+        checkpoint_id: CheckpointId,
+        range: &KeyRange,
+        live: Option<LiveScan<'_>>,
+    ) -> Option<(KeyRange, u64)> {
+        let state = (checkpoint_id, &self.version, live.map_or(0, |scan| scan.time_ms));
         [&self.snapshot.hidden_ranges, &self.snapshot.cache.hidden_ranges]
             .into_iter()
-            .find_map(|ranges| ranges.lock().find_part(&self.version, time_ms, range, self.direction))
+            .find_map(|ranges| ranges.lock().find_part(state, range, self.direction))
     }
 
     fn visit_hidden_segment(&mut self, segment: &KeyRange, scan: LiveScan<'_>) -> Result<Step, ReadError> {
@@ -294,7 +316,10 @@ impl<'a, 'b> MergedScan<'a, 'b> {
         });
         let (_, bound) = self.build_bounds(key);
         let (_, later) = self.split_remainder(bound.clone());
-        if later.is_empty() || !(is_exhausted || self.find_hidden_part(&later, live).is_some()) {
+        if later.is_empty()
+            || !(is_exhausted
+                || self.find_hidden_part(self.version.layout.get_latest_id(), &later, live).is_some())
+        {
             return None;
         }
         self.record_run(bound.clone(), live);
@@ -318,7 +343,11 @@ impl<'a, 'b> MergedScan<'a, 'b> {
             let own_ranges =
                 if live.is_some() { &self.snapshot.hidden_ranges } else { &self.snapshot.empty_ranges };
             for ranges in [own_ranges, &self.snapshot.cache.hidden_ranges] {
-                ranges.lock().add_range(&self.version, self.run.min_time_ms, range.clone());
+                ranges.lock().add_range(
+                    &self.version,
+                    self.run.min_time_ms.max(self.skipped_deadline_ms),
+                    range.clone(),
+                );
             }
         }
     }
