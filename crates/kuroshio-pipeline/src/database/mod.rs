@@ -451,6 +451,7 @@ impl Database {
         let size_bytes = DATABASE_OVERHEAD_BYTES
             + descriptor_sizes.iter().sum::<usize>()
             + self.overlay.get_memory_bytes()
+            + self.measure_base_cache()
             + self.recent_ids.get_memory_bytes();
         context.budget.cache.own_bytes += size_bytes;
         release_bytes(

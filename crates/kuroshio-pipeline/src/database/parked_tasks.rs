@@ -74,6 +74,10 @@ impl Database {
         self.parked.as_ref().is_some_and(|parked| !parked.tasks.is_empty() || !parked.new_requests.is_empty())
     }
 
+    pub(super) fn measure_base_cache(&self) -> usize {
+        self.parked.as_ref().map_or(0, |parked| parked.cache.get_memory_bytes())
+    }
+
     /// Returns whether further bundles, or further reads, may add their fetches.
     pub(super) fn has_fetch_capacity(&self, is_bundle: bool) -> bool {
         self.parked

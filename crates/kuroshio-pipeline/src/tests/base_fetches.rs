@@ -296,6 +296,20 @@ fn freeze_and_later_reads_leave_a_read_the_hidden_ranges_of_its_snapshot() {
 }
 
 #[test]
+fn reads_of_a_draining_queue_share_their_pages() {
+    let mut host = start_cold_host(10_000);
+    host.partitions.is_driver_stopped = true;
+    let ranges = vec![build_scan(KeyRange::from_prefix(&key!["queue"]), 1, false)];
+    let (read, mut round_count) = (Operation::Read(ReadRequest { ranges, ..ReadRequest::default() }), 0);
+    for pop_count in [1000, 1000, 1000].into_iter().chain([20; 50]) {
+        host.execute_mutations(vec![build_pop(pop_count, None)]).unwrap();
+        let (_, read_round_count) = count_rounds(&mut host, read.clone());
+        round_count += if pop_count == 20 { read_round_count } else { 0 };
+    }
+    assert!(round_count < 40, "round_count is {round_count}, expected less than one per read");
+}
+
+#[test]
 fn expiry_of_rows_with_one_deadline_fetches_each_once() {
     let (mut host, row_count) = (start_offloaded_host(), 100_000);
     let expiry = Some(Expiry::AtMs(host.now.wall_ms + 1000));

@@ -1,12 +1,15 @@
 //! What the snapshots of databases with partitions share. Nothing in it changes a result.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use kuroshio_proto::{CheckpointId, DatabaseId, Key, PartitionMap};
+use kuroshio_proto::{CheckpointId, DatabaseId, Key, KeyRange, PartitionMap};
+use kuroshio_storage::Direction;
 use parking_lot::Mutex;
 
+use super::fetched_base::{Page, begins_within};
 use super::hidden_ranges::HiddenRanges;
 use crate::format::buffers::BufferLayout;
 
@@ -15,7 +18,10 @@ const GENERATION_BYTES: usize = 2 << 20;
 /// The memory of a cached record besides its key and value.
 const RECORD_OVERHEAD_BYTES: usize = 128;
 /// The databases at which a [`ShardBaseCache`] forgets all.
-const MAX_DATABASE_COUNT: usize = 32;
+const MAX_DATABASE_COUNT: usize = 16;
+/// The limits of a [`PageCache`]. It keeps its newest page in any case.
+const MAX_PAGE_COUNT: usize = 32;
+const MAX_PAGE_BYTES: usize = 4 << 20;
 
 /// The cache of one database.
 #[derive(Default)]
@@ -23,8 +29,61 @@ pub struct BaseCache {
     /// The most recently decoded one.
     pub(super) map: Mutex<Arc<PartitionMap>>,
     pub(super) hidden_ranges: Mutex<HiddenRanges>,
+    pub(super) pages: Mutex<PageCache>,
     /// A leader has none, because its overlay keeps the rows.
     pub(super) records: Option<Arc<Mutex<RecordCache>>>,
+}
+
+impl BaseCache {
+    /// Returns the memory of the pages, which outweighs the rest.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.pages.lock().size_bytes
+    }
+}
+
+/// The latest pages in which a scan has met removed rows, as at the head of a queue.
+///
+/// Without it, each read fetches the rows that were popped while the previous one waited. A slow fetch then makes the next
+/// one larger, until all reads time out. With it, one large page serves many reads.
+#[derive(Default)]
+pub(super) struct PageCache {
+    /// Each with the layout of its fetch. The newest is the last.
+    pages: VecDeque<(BufferLayout, Arc<Page>)>,
+    size_bytes: usize,
+}
+
+impl PageCache {
+    /// Returns a page that holds the first keys of `range` in `direction`, and that a fetch for `layout` could have returned.
+    pub fn find_page(
+        &self,
+        layout: &BufferLayout,
+        range: &KeyRange,
+        direction: Direction,
+    ) -> Option<Arc<Page>> {
+        let is_usable = |(fetched, page): &&(BufferLayout, Arc<Page>)| {
+            fetched.base_id == layout.base_id
+                && (fetched.frozen_id.is_none() || fetched.frozen_id == layout.frozen_id)
+                && begins_within(range, &page.range, direction)
+        };
+        self.pages
+            .iter()
+            .filter(is_usable)
+            .max_by_key(|(_, page)| page.records.len())
+            .map(|(_, page)| page.clone())
+    }
+
+    pub fn insert_page(&mut self, layout: &BufferLayout, page: &Arc<Page>) {
+        if self.pages.iter().any(|(_, other)| Arc::ptr_eq(page, other)) {
+            return;
+        }
+        self.size_bytes += page.size_bytes;
+        while (self.pages.len() == MAX_PAGE_COUNT || self.size_bytes > MAX_PAGE_BYTES)
+            && let Some((_, oldest)) = self.pages.pop_front()
+        {
+            self.size_bytes -= oldest.size_bytes;
+        }
+        self.pages.push_back((*layout, page.clone()));
+    }
 }
 
 /// The caches of the databases that one follower reads.

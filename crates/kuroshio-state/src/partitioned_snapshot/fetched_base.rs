@@ -32,6 +32,7 @@ pub(super) struct Page {
     pub range: KeyRange,
     /// In key order.
     pub records: Vec<(Key, Bytes)>,
+    pub size_bytes: usize,
 }
 
 /// A fetched `content`, with its memory and whether the current attempt has read it.
@@ -216,7 +217,7 @@ impl FetchedBase {
             let size_bytes = RECORD_OVERHEAD_BYTES.max(size_bytes);
             self.size_bytes += size_bytes;
             self.pages.push(Retained {
-                content: Arc::new(Page { range, records }),
+                content: Arc::new(Page { range, records, size_bytes }),
                 size_bytes,
                 is_used: false,
             });

@@ -61,7 +61,7 @@ struct HiddenRun {
 enum LowerLayers<'a> {
     Hidden,
     /// There is no page in a hole of the map, or where the frozen buffer hides the base.
-    Visible(Option<&'a Page>),
+    Visible(Option<&'a Arc<Page>>),
 }
 
 pub(super) struct MergedScan<'a, 'b> {
@@ -128,7 +128,7 @@ impl<'a, 'b> MergedScan<'a, 'b> {
                 self.merge_segment(&segment, LowerLayers::Visible(None), live)?
             } else {
                 let (segment, page) = self.find_segment()?;
-                self.merge_segment(&segment, LowerLayers::Visible(page.as_deref()), live)?
+                self.merge_segment(&segment, LowerLayers::Visible(page.as_ref()), live)?
             };
             match flow {
                 Break(end) => return Ok(end),
@@ -216,7 +216,9 @@ impl<'a, 'b> MergedScan<'a, 'b> {
             return Ok((KeyRange { start: start.clone(), end: end.clone() }, None));
         }
         let mut base = self.snapshot.base.lock();
-        if let Some(page) = base.find_page(&part, self.direction) {
+        let find_shared_page =
+            || self.snapshot.cache.pages.lock().find_page(&self.version.layout, &part, self.direction);
+        if let Some(page) = base.find_page(&part, self.direction).or_else(find_shared_page) {
             return Ok((page.range.intersect_range(&part).expect("the page begins the part"), Some(page)));
         }
         let index = map.find_partition_index(&part.start).expect("the part lies in a partition");
@@ -241,7 +243,7 @@ impl<'a, 'b> MergedScan<'a, 'b> {
             LowerLayers::Visible(page) => (layout.get_frozen_slot().map(build_cursor), page),
             LowerLayers::Hidden => (None, None),
         };
-        let mut active = build_cursor(layout.active_slot);
+        let (mut active, mut unshared_page) = (build_cursor(layout.active_slot), page);
         let records = page.map_or(&[][..], |page| &page.records);
         let [start_index, end_index] =
             [&segment.start, &segment.end].map(|bound| records.partition_point(|(key, _)| key < bound));
@@ -288,6 +290,9 @@ impl<'a, 'b> MergedScan<'a, 'b> {
             (self.passed_count, self.run.passed_count) = (self.passed_count + 1, self.run.passed_count + 1);
             if self.mode == ReadMode::CachedOnly && self.passed_count > MAX_CACHED_PASS_COUNT {
                 return Err(ReadError::NotCached);
+            }
+            if let Some(page) = unshared_page.take_if(|_| base_value.is_some()) {
+                self.snapshot.cache.pages.lock().insert_page(&layout, page);
             }
             if let Some(deadline_ms) = deadline_ms.filter(|_| active_value.is_none() && value != MARKER) {
                 // A scan that includes expired rows has the time 0.
