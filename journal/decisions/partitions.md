@@ -53,18 +53,50 @@ Two of the spike's first attempts failed, and became rules: a repeated maintenan
   The plan had a separate cache with control rows. The overlay's tickets, which the loads of ranked sets already used, do the same.
 - **Hidden ranges.** The store's live scan cannot read a buffer, because an expired row there still hides an older one. So a merged scan passes every marker, and fetches the rows behind it. It remembers the ranges in which the lower layers show nothing.
   There it reads only the active buffer, whose markers count as expired, so the store's index of gaps skips them. Behind 44,000 popped rows, the first read takes up to 30 rounds and later ones one.
-  Maintenance needs the same: each run over rows with one deadline starts at that deadline again.
+  Maintenance needs the same: each run over rows with one deadline starts at that deadline again. The ranges belong to a checkpoint, so after the next freeze they still save the fetch.
 - **Followers fetch too,** and keep 4 MiB of records per shard by checkpoint id. What a key held at a checkpoint never changes, so nothing invalidates them.
 - **A deletion takes one range deletion per table,** because ten sections would have slowed every shard.
 - **The descriptor has tagged optional fields** (version 8). It keeps the earlier form unless it has a new field, so the encoder needs no cluster version.
 
 Two bugs appeared only under random schedules. A preload that started in the completion of a job cached a store snapshot between two turns, so a later task read a state before the applied one (1 of 400 seeds); an assertion now excludes that.
-And a freeze that became due between the evaluation and the apply of a drop was never scheduled (the simulator).
+And the freeze by age, first timed like maintenance by the quorum's clock, was lost or an hour late in 3 of 1,100 seeds of the simulator. It now has a monotonic timer.
 
 ## Measurements
 
-MEASUREMENTS
+**Databases without partitions** (`benches/leader_loop`, three alternating runs on 3 cores of a busy shared machine, µs per bundle in the loop):
+
+| Workload | Before | After |
+|---|---|---|
+| Hot key, batches of 1 | 4.37, 5.06, 4.20 | 4.28, 4.20, 4.34 |
+| Purchase | 2.21, 2.10, 2.15 | 2.19, 2.09, 2.16 |
+| 2,000 databases | 8.59, 9.13, 9.35 | 9.35, 8.83, 7.98 |
+
+**One database, with and without partitions.** One region of 8 nodes, each pinned to one core with `memory_mib = 512`, an fsync of 2 ms, and `max_local_database_mib = 16`, which gives a checkpoint every few seconds.
+All nodes hold partitions, the owner's too. Each figure is one run of 15 s on the shared machine, without a violation or an unanswered request. Latencies are p50 / p99 in ms.
+
+| Workload | Commit, local | With partitions | Read, local | With partitions |
+|---|---|---|---|---|
+| `rewards.toml` with 400,000 keys, 6,000/s | 4.4 / 6.4 | 7.7 / 102 | 1.8 / 3.7 | 4.8 / 61 |
+| Sets and scans of 50 rows, 3,000/s | 4.6 / 10 | 5.4 / 14 | 2.5 / 9.2 | 3.7 / 13 |
+| `leaderboard.toml` with 600,000 members, 4,000/s | 4.7 / 11 | 6.0 / 23 | 2.2 / 8.6 | 3.9 / 17 |
+| A growing queue of 1 KB entries: 3,250 pushes, 1,250 pops and 500 peeks per s | 4.7 / 10 | 6.2 / 106 | 2.4 / 8.7 | 4.6 / 106 |
+
+**The queue was the worst, and first collapsed:** commits took 176 / 3,019 ms, and reads 9,634 / 16,327.
+
+1. My first guess was that reads lost their hidden ranges, at each change of the layout and whenever a later snapshot extended one. Both happened, and are fixed, but a smaller set-up (4 nodes on 3 cores, 4,000/s) still read in 4,219 / 8,454 ms.
+2. The profile showed the partitions copying rows. Each read fetched the rows that had been popped while the previous one waited, so one slow fetch made the next larger. The pages in which a scan meets removed rows are now shared, so that one large
+   page serves many reads. The smaller set-up then read in 5.6 / 65 ms.
+
+**Planted bugs.** The simulator finds seven by seed 31. It finds neither a kept plan (rule 7) in 1,350 seeds nor a maintenance scan that resumes its consumed input in 250; the pipeline's oracle finds them at seeds 316 and 12, and so does a scripted test.
 
 ## What remains
 
-REMAINS
+- **Pops, range checks and the paths of ranked sets fetch after the stamp,** so a dead partition delays all commits once, by 250 ms. A preload could rehearse a score's path as `ScorePrefetch` does. A range needs the overlay to hold back its evictions first.
+- **A blind set fetches the whole old value,** though it needs only the size and the deadline. With rows of 100 KB, a partition should return a prefix and the length. The same would shrink the pages behind markers.
+- **A new leader, or a follower that reads rarely, fetches a queue's popped rows once,** up to one checkpoint's worth. A pop could instead store its range in the buffer.
+- A string id and the bundle's keys take two consecutive rounds. The leaves of a list of ranks take one each.
+- The size of a buffer counts every write, so a hot key freezes it early, and the owner's size for placement is an upper bound.
+- **`AttachPartitions`** (the direct restore) is one more `CheckpointStep` in `database/checkpoints.rs`. While the database is loading and empty, it creates `BufferState` with the given `base_id` and map, and sets `size_bytes`, `row_bounds` and
+  `preset_sequences`. Its batch must empty the overlay as a deletion does, because coverage and cached absences would hide the new rows. A row's value in the base is `Row::encode_into`, under `Section::Rows.build_base_key`.
+- **Standbys** need no new step. The driver already waits before an installation and a drop, and may wait for the standbys there. "Unprotected" is one more field of `BufferState`.
+- A sorted run that is ingested into a database with partitions must go to its active slot, and count in `active.size_bytes`.
