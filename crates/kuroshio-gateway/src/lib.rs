@@ -16,8 +16,8 @@ use kuroshio_catalog::Catalog;
 use kuroshio_feed::FeedHub;
 use kuroshio_proto::Unknown;
 use kuroshio_routing::ClusterClient;
-use kuroshio_service::Service;
 pub use kuroshio_service::{GatewayLimits, GatewayMemory, NodeInspector};
+use kuroshio_service::{Service, TokioHost};
 use tokio::net::TcpListener;
 
 use crate::connection::{Protocol, RequestHandler};
@@ -71,7 +71,8 @@ pub async fn serve_clients(
         admin_routes,
         limits,
     } = context;
-    let service = Arc::new(Service::new(cluster, catalog, feeds, inspector.clone(), &limits));
+    let service =
+        Arc::new(Service::new(Arc::new(TokioHost), cluster, catalog, feeds, inspector.clone(), &limits));
     let router = http::build_router(service.clone(), inspector, allows_anonymous_metrics)
         .merge(grpc::build_router(service.clone(), cluster_id))
         .merge(kv_connect::build_router(service.clone(), kv_write_policy))

@@ -3,6 +3,7 @@
 //! On HTTP/1.1, the body of a single call waits in its socket until its memory is free. Any other body is refused instead,
 //! because its connection or its batch also carries the calls of other databases.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,6 @@ use http_body_util::BodyExt;
 use kuroshio_admission::{ByteBudget, MemoryPriority, PartitionCharge};
 use kuroshio_proto::limits::MAX_BUNDLE_BYTES;
 use kuroshio_proto::{FencedRoute, InvalidRequest, RequestError, Unknown, UnknownReason};
-use tokio::time::{Instant, timeout_at};
 
 use super::shortage::wait_for_memory;
 use super::{Reservation, Service, Session};
@@ -95,23 +95,24 @@ impl Service {
         let (mut reservation, size_bytes) =
             (self.create_reservation(session), REQUEST_OVERHEAD_BYTES + advance_bytes);
         if session.is_body_queued(declared_bytes) {
-            let deadline = Instant::now() + self.request_timeout;
+            let deadline = self.host.read_time() + self.request_timeout;
             // The router holds a second, encoded copy, in a smaller budget that refuses instead of waiting. This keeps it from filling.
             let copy_bytes = declared_bytes.min(MAX_BUNDLE_BYTES) / 2 * 3;
-            wait_for_memory(&mut reservation, size_bytes + copy_bytes, priority, 0, deadline).await?;
+            wait_for_memory(&*self.host, &mut reservation, size_bytes + copy_bytes, priority, 0, deadline)
+                .await?;
         } else {
             reservation.add_bytes_within(size_bytes, priority)?;
         }
         let mut content = Vec::with_capacity(advance_bytes);
         let read_frames = async {
             let mut advance_deadline =
-                (advance_bytes > 0).then(|| Instant::now() + ADVANCE_RESERVATION_TIMEOUT);
+                (advance_bytes > 0).then(|| self.host.read_time() + ADVANCE_RESERVATION_TIMEOUT);
             loop {
                 let chunk = match advance_deadline {
-                    Some(deadline) => Box::pin(timeout_at(deadline, read_chunk(&mut body))).await,
-                    None => Ok(read_chunk(&mut body).await),
+                    Some(deadline) => self.host.run_until(deadline, Box::pin(read_chunk(&mut body))).await,
+                    None => Some(read_chunk(&mut body).await),
                 };
-                let Ok(chunk) = chunk else {
+                let Some(chunk) = chunk else {
                     advance_deadline = None;
                     content.shrink_to_fit();
                     reservation
@@ -130,7 +131,7 @@ impl Service {
                 content.extend_from_slice(&data);
             }
         };
-        tokio::time::timeout(BODY_TIMEOUT, read_frames).await.map_err(|_| {
+        self.host.run_for(BODY_TIMEOUT, pin!(read_frames)).await.ok_or_else(|| {
             Unknown::new(
                 UnknownReason::Timeout,
                 format!("the request body is incomplete after {BODY_TIMEOUT:?}"),

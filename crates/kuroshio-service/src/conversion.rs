@@ -19,7 +19,8 @@ pub async fn convert_result<T: Send + 'static>(
     size_bytes: usize,
     convert: impl FnOnce() -> T + Send + 'static,
 ) -> T {
-    if size_bytes <= MAX_INLINE_RESULT_BYTES {
+    // The simulator has no threads.
+    if size_bytes <= MAX_INLINE_RESULT_BYTES || Handle::try_current().is_err() {
         return convert();
     }
     // A task takes the permit, because the caller may not be polled while its client does not read. Dropping the set aborts it.

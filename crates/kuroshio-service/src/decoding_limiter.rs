@@ -6,11 +6,11 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use dashmap::DashMap;
+use futures::FutureExt;
 use kuroshio_proto::Unknown;
-use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use super::{MAX_INLINE_RESULT_BYTES, Reservation, Service, Session};
+use super::{MAX_INLINE_RESULT_BYTES, Reservation, Service, ServiceHost, Session};
 
 /// A body up to this size takes about as long to decode as the rest of its request takes to handle.
 const MAX_UNLIMITED_BODY_BYTES: usize = 1 << 10;
@@ -20,11 +20,14 @@ const PERMIT_BYTES_PER_LOOP: usize = 64 << 10;
 type Semaphores = DashMap<Option<u64>, Arc<Semaphore>>;
 
 /// One semaphore for each token that holds or awaits permits.
-pub(crate) struct DecodingLimiter(Arc<Semaphores>);
+pub(crate) struct DecodingLimiter {
+    host: Arc<dyn ServiceHost>,
+    semaphores: Arc<Semaphores>,
+}
 
 impl DecodingLimiter {
-    pub fn new() -> Self {
-        Self(Arc::default())
+    pub fn new(host: Arc<dyn ServiceHost>) -> Self {
+        Self { host, semaphores: Arc::default() }
     }
 
     /// Returns once the token `holder` may decode `body_bytes`. Within the limit it does not yield.
@@ -33,25 +36,24 @@ impl DecodingLimiter {
         if body_bytes <= MAX_UNLIMITED_BODY_BYTES || body_bytes > MAX_INLINE_RESULT_BYTES {
             return;
         }
-        let create_semaphore =
-            || Arc::new(Semaphore::new(PERMIT_BYTES_PER_LOOP * Handle::current().metrics().num_workers()));
-        let semaphore = self.0.entry(holder).or_insert_with(create_semaphore).clone();
+        let create_semaphore = || Arc::new(Semaphore::new(PERMIT_BYTES_PER_LOOP * self.host.count_loops()));
+        let semaphore = self.semaphores.entry(holder).or_insert_with(create_semaphore).clone();
         let permit_count = body_bytes.min(PERMIT_BYTES_PER_LOOP) as u32;
         let poll_count = body_bytes.div_ceil(PERMIT_BYTES_PER_LOOP);
-        let semaphores = self.0.clone();
+        let (host, semaphores) = (self.host.clone(), self.semaphores.clone());
         if let Ok(permits) = semaphore.clone().try_acquire_many_owned(permit_count) {
             drop(semaphore);
-            tokio::spawn(release_after_polls(semaphores, holder, permits, poll_count));
+            self.host.spawn_task(release_after_polls(host, semaphores, holder, permits, poll_count).boxed());
             return;
         }
         // A task takes the permits, because the caller may not be polled while its client does not read.
         let (sender, receiver) = oneshot::channel();
-        tokio::spawn(async move {
+        self.host.spawn_task(Box::pin(async move {
             let permits =
                 semaphore.acquire_many_owned(permit_count).await.expect("the semaphore is never closed");
             let poll_count = if sender.send(()).is_ok() { poll_count } else { 0 };
-            release_after_polls(semaphores, holder, permits, poll_count).await;
-        });
+            release_after_polls(host, semaphores, holder, permits, poll_count).await;
+        }));
         receiver.await.ok();
     }
 }
@@ -93,15 +95,15 @@ impl StreamLimiter {
     }
 }
 
-/// The runtime polls its sockets before it resumes a task that has yielded.
 async fn release_after_polls(
+    host: Arc<dyn ServiceHost>,
     semaphores: Arc<Semaphores>,
     holder: Option<u64>,
     permits: OwnedSemaphorePermit,
     poll_count: usize,
 ) {
     for _ in 0..poll_count {
-        tokio::task::yield_now().await;
+        host.wait_for_pass().await;
     }
     drop(permits);
     semaphores.remove_if(&holder, |_, semaphore| Arc::strong_count(semaphore) == 1);
@@ -111,25 +113,27 @@ async fn release_after_polls(
 mod tests {
     use std::cell::Cell;
 
-    use futures::FutureExt;
+    use tokio::runtime::Handle;
 
     use super::*;
+    use crate::TokioHost;
 
     #[tokio::test]
     async fn tokens_share_no_permits_and_leave_no_semaphore() {
-        let limiter = DecodingLimiter::new();
+        let limiter = DecodingLimiter::new(Arc::new(TokioHost));
         for holder in 0..10_000 {
             assert!(limiter.wait_for_permits(Some(holder), PERMIT_BYTES_PER_LOOP).now_or_never().is_some());
         }
         while Handle::current().metrics().num_alive_tasks() > 0 {
             tokio::task::yield_now().await;
         }
-        assert!(limiter.0.is_empty());
+        assert!(limiter.semaphores.is_empty());
     }
 
     #[tokio::test]
     async fn token_with_large_bodies_decodes_no_more_than_another() {
-        let (limiter, decoded_bytes) = (DecodingLimiter::new(), [Cell::new(0), Cell::new(0)]);
+        let (limiter, decoded_bytes) =
+            (DecodingLimiter::new(Arc::new(TokioHost)), [Cell::new(0), Cell::new(0)]);
         let decode_bodies = async |index: usize, body_bytes: usize| {
             for _ in 0..100 {
                 limiter.wait_for_permits(Some(index as u64), body_bytes).await;

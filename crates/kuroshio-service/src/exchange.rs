@@ -28,7 +28,6 @@ use kuroshio_proto::{
     ReadResponse, RequestError, Response, ShardRequest, Unknown, UnknownReason, codec,
 };
 use kuroshio_routing::{Delivery, ResultSink, Submission};
-use tokio::time::{Instant, Interval, Sleep, interval, sleep};
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
 use super::authorization::deliver_error;
@@ -44,6 +43,7 @@ use super::task_set::TaskSet;
 use super::{
     MAX_INLINE_RESULT_BYTES, Reservation, Service, Session, get_required_access, measure_commit_excess,
 };
+use crate::host::Timer;
 use crate::retry_hash::has_request_id_check;
 
 /// The memory that a routed request holds, here and in the router, besides its encoding.
@@ -202,8 +202,8 @@ pub struct Exchange<C: EncodedCall> {
     final_error: Option<Box<C::Error>>,
     /// Aborted when the stream is dropped.
     tasks: TaskSet,
-    heartbeat_timer: Pin<Box<Sleep>>,
-    authentication_timer: Interval,
+    heartbeat_timer: Timer,
+    authentication_timer: Timer,
     /// `None` once the node or the connection is shutting down.
     shutdown_signal: Option<Pin<Box<WaitForCancellationFutureOwned>>>,
     work_count: usize,
@@ -219,9 +219,10 @@ impl<C: EncodedCall> Exchange<C> {
         batches: CallBatches<C>,
         shutdown: CancellationToken,
     ) -> Self {
-        let request_share = service.create_request_reservation(&session);
+        let (request_share, now) = (service.create_request_reservation(&session), service.host.read_time());
         Self {
             queue: Arc::new(ReplyQueue::new(
+                service.host.clone(),
                 service.create_reservation(&session),
                 request_share.create_sibling(),
             )),
@@ -230,9 +231,9 @@ impl<C: EncodedCall> Exchange<C> {
             session,
             request_batches: Some(batches),
             refusals: Vec::new(),
-            tasks: TaskSet::default(),
-            heartbeat_timer: Box::pin(sleep(HEARTBEAT_INTERVAL)),
-            authentication_timer: interval(IDLE_AUTHENTICATION_INTERVAL),
+            tasks: TaskSet::new(service.host.clone()),
+            heartbeat_timer: Timer::new(now + HEARTBEAT_INTERVAL),
+            authentication_timer: Timer::new(now + IDLE_AUTHENTICATION_INTERVAL),
             shutdown_signal: Some(Box::pin(shutdown.cancelled_owned())),
             work_count: 0,
             local_gateway: None,
@@ -270,7 +271,7 @@ impl<C: EncodedCall> Exchange<C> {
         let mut dispatches = Vec::with_capacity(calls.len());
         let (mut previous_database, mut refusals) = (None, Vec::new());
         let timeout = timeout.unwrap_or(Duration::MAX).min(self.service.request_timeout);
-        let deadline = Instant::now() + timeout;
+        let deadline = self.service.host.read_time() + timeout;
         for encoded_call in calls {
             let Call { client_tag, encoded_bytes, request } = encoded_call.decode_call()?;
             self.work_count += encoded_bytes / WORK_UNIT_BYTES;
@@ -530,13 +531,20 @@ impl<C: EncodedCall> Exchange<C> {
                 };
                 self.tasks.spawn_task(async move {
                     let (request, deadline, _charge) = (retained.request.clone(), retained.deadline, charge);
-                    if let Err(refusal) =
-                        wait_for_memory(&mut reservation, missing_bytes, priority, 0, deadline).await
+                    if let Err(refusal) = wait_for_memory(
+                        &*service.host,
+                        &mut reservation,
+                        missing_bytes,
+                        priority,
+                        0,
+                        deadline,
+                    )
+                    .await
                     {
                         return deliver_error(&*queue, [tag].into_iter(), refusal.into());
                     }
                     queue.resume_write(tag, retained, reservation);
-                    let timeout = deadline.saturating_duration_since(Instant::now());
+                    let timeout = deadline.saturating_duration_since(service.host.read_time());
                     service.submit_requests(&session, vec![Submission { tag, request }], timeout, queue);
                 })
             }
@@ -566,7 +574,7 @@ impl<C: EncodedCall> Exchange<C> {
                         operations.into_iter().partition(|(_, operation)| has_request_id_check(operation));
                     let submissions: Vec<_> = operations.into_iter().map(build_submission).collect();
                     for Submission { tag, request } in &submissions {
-                        queue.retain_write(*tag, request, Instant::now() + timeout);
+                        queue.retain_write(*tag, request, service.host.read_time() + timeout);
                     }
                     service.submit_requests(&session, submissions, timeout, queue.clone());
                     let run_commit =
@@ -601,7 +609,7 @@ impl<C: EncodedCall> Exchange<C> {
     }
 
     fn restart_heartbeat_timer(&mut self) {
-        self.heartbeat_timer.as_mut().reset(Instant::now() + HEARTBEAT_INTERVAL);
+        self.heartbeat_timer.deadline = self.service.host.read_time() + HEARTBEAT_INTERVAL;
     }
 }
 
@@ -623,7 +631,7 @@ async fn run_kv_commit(
     (tag, operation): (u64, Operation),
     timeout: Duration,
 ) {
-    let retain_write = |request: &_| queue.retain_write(tag, request, Instant::now() + timeout);
+    let retain_write = |request: &_| queue.retain_write(tag, request, service.host.read_time() + timeout);
     let delivery = service.fetch_delivery(session, route, &operation, timeout, retain_write).await;
     queue.deliver_results(vec![Delivery { tag, ..delivery }]);
 }
@@ -656,12 +664,16 @@ impl<C: EncodedCall> Stream for Exchange<C> {
                 if this.request_batches.is_none() || this.shutdown_signal.is_none() {
                     return Poll::Ready(this.final_error.take().map(|error| Err(*error)));
                 }
-            } else if this.heartbeat_timer.as_mut().poll(context).is_ready() {
+            } else if this.heartbeat_timer.poll_deadline(&*this.service.host, context).is_ready() {
                 break (replies, reservation);
             }
-            if !has_read_batch && this.authentication_timer.poll_tick(context).is_pending() {
-                this.work_count = 0;
-                return Poll::Pending;
+            if !has_read_batch {
+                if this.authentication_timer.poll_deadline(&*this.service.host, context).is_pending() {
+                    this.work_count = 0;
+                    return Poll::Pending;
+                }
+                this.authentication_timer.deadline =
+                    this.service.host.read_time() + IDLE_AUTHENTICATION_INTERVAL;
             }
         };
         this.work_count += replies.len();

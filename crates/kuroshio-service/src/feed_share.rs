@@ -9,10 +9,9 @@ use std::time::Duration;
 
 use kuroshio_admission::{FairQueue, ItemLimits};
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
 use tokio::sync::oneshot;
-use tokio::task::yield_now;
-use tokio::time::Instant;
+
+use crate::ServiceHost;
 
 /// Feeds get one part in this many of a saturated event loop.
 const SHARE_DIVISOR: u64 = 5;
@@ -47,15 +46,21 @@ impl ShareState {
     }
 }
 
-#[derive(Default)]
-pub(crate) struct FeedShare(Arc<Mutex<ShareState>>);
+pub(crate) struct FeedShare {
+    host: Arc<dyn ServiceHost>,
+    state: Arc<Mutex<ShareState>>,
+}
 
 impl FeedShare {
+    pub fn new(host: Arc<dyn ServiceHost>) -> Self {
+        Self { host, state: Arc::default() }
+    }
+
     /// Returns once a page of `size_bytes` may be delivered to the token `holder`. Within the share it does not yield.
     pub async fn wait_for_turn(&self, database_hash: u64, holder: Option<u64>, size_bytes: usize) {
         let cost_us = (PAGE_COST_US + size_bytes / BYTES_PER_US) as u64;
         let receiver = {
-            let mut state = self.0.lock();
+            let mut state = self.state.lock();
             if state.debt_us < SLICE_US && state.waiters.is_empty() {
                 state.debt_us += cost_us;
                 return;
@@ -71,7 +76,7 @@ impl FeedShare {
             state.waiters.push_item(0, database_hash, (cost_us, sender), limits);
             // A task repays the debt, because the caller may not be polled while its client does not read.
             if !std::mem::replace(&mut state.has_repayment_task, true) {
-                tokio::spawn(repay_debt(self.0.clone()));
+                self.host.spawn_task(Box::pin(repay_debt(self.host.clone(), self.state.clone())));
             }
             receiver
         };
@@ -79,13 +84,13 @@ impl FeedShare {
     }
 }
 
-async fn repay_debt(state: Arc<Mutex<ShareState>>) {
-    let loop_count = Handle::current().metrics().num_workers() as u64;
+async fn repay_debt(host: Arc<dyn ServiceHost>, state: Arc<Mutex<ShareState>>) {
+    let loop_count = host.count_loops() as u64;
     loop {
-        let start_time = Instant::now();
-        yield_now().await;
+        let start_time = host.read_time();
+        host.wait_for_pass().await;
         let mut state = state.lock();
-        state.record_pass(start_time.elapsed(), loop_count);
+        state.record_pass(host.measure_elapsed(start_time), loop_count);
         if state.waiters.is_empty() && state.debt_us < SLICE_US {
             state.has_repayment_task = false;
             return;
@@ -98,8 +103,11 @@ mod tests {
     use std::cell::Cell;
 
     use futures::future::{join, join_all};
+    use tokio::task::yield_now;
+    use tokio::time::Instant;
 
     use super::*;
+    use crate::TokioHost;
 
     /// Costs 2 ms.
     const LARGE_PAGE_BYTES: usize = (2000 - PAGE_COST_US) * BYTES_PER_US;
@@ -107,7 +115,8 @@ mod tests {
     /// Returns the time that 50 subscribers of one database need for two large pages each, and the longest wait of a subscriber
     /// of another, while each pass of the loop takes `pass_duration`.
     async fn measure_deliveries(pass_duration: Duration) -> (Duration, Duration) {
-        let (share, start_time, max_wait) = (FeedShare::default(), Instant::now(), Cell::new(Duration::ZERO));
+        let (share, start_time, max_wait) =
+            (FeedShare::new(Arc::new(TokioHost)), Instant::now(), Cell::new(Duration::ZERO));
         let receive_large_pages = async |_| {
             for _ in 0..2 {
                 share.wait_for_turn(1, None, LARGE_PAGE_BYTES).await;

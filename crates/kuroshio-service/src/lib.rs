@@ -16,6 +16,7 @@ mod decoding_limiter;
 mod escapes;
 pub mod exchange;
 mod feed_share;
+mod host;
 mod limits;
 mod message_parts;
 mod outcome;
@@ -37,7 +38,6 @@ mod tag_table;
 mod task_set;
 pub mod v8;
 
-use std::hash::RandomState;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,6 +57,8 @@ use self::decoding_limiter::DecodingLimiter;
 pub use self::decoding_limiter::StreamLimiter;
 pub use self::escapes::{check_escape_bytes, reserve_escapes};
 use self::feed_share::FeedShare;
+use self::host::KeyedHasher;
+pub use self::host::{ServiceHost, TokioHost};
 pub use self::limits::{GatewayLimits, GatewayMemory};
 pub use self::message_parts::{MessageParts, exceeds_page, take_large_entries};
 pub use self::page_stream::PageStream;
@@ -83,11 +85,12 @@ pub struct Service {
     pub changes: TaskTracker,
     /// The node's recent readiness.
     pub readiness: ReadinessCache,
+    host: Arc<dyn ServiceHost>,
     memory: GatewayMemory,
     stream_stall_timeout: Duration,
     max_database_count: usize,
     name_scan_lock: tokio::sync::Mutex<()>,
-    token_hasher: RandomState,
+    token_hasher: KeyedHasher,
     decoding_limiter: DecodingLimiter,
     feeds: Arc<FeedHub>,
     feed_share: FeedShare,
@@ -96,6 +99,7 @@ pub struct Service {
 impl Service {
     /// Creates the service of one node.
     pub fn new(
+        host: Arc<dyn ServiceHost>,
         cluster: Arc<dyn ClusterClient>,
         catalog: Arc<Catalog>,
         feeds: Arc<FeedHub>,
@@ -103,20 +107,21 @@ impl Service {
         limits: &GatewayLimits,
     ) -> Self {
         Self {
+            token_hasher: KeyedHasher::new(&*cluster),
             cluster,
             catalog,
             request_timeout: limits.request_timeout,
             shutdown: CancellationToken::new(),
             changes: TaskTracker::new(),
-            readiness: ReadinessCache::new(inspector),
+            readiness: ReadinessCache::new(host.clone(), inspector),
             memory: limits.memory.clone(),
             stream_stall_timeout: limits.stream_stall_timeout,
             max_database_count: limits.max_database_count,
             name_scan_lock: Default::default(),
-            token_hasher: RandomState::new(),
-            decoding_limiter: DecodingLimiter::new(),
+            decoding_limiter: DecodingLimiter::new(host.clone()),
             feeds,
-            feed_share: FeedShare::default(),
+            feed_share: FeedShare::new(host.clone()),
+            host,
         }
     }
 

@@ -10,7 +10,6 @@ use kuroshio_catalog::Access;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{FencedRoute, Operation, Outcome, OutcomeReply, RequestError};
 use kuroshio_routing::{Delivery, decode_result};
-use tokio::time::Instant;
 
 use super::shortage::{describe_discarded_result, wait_for_memory};
 use super::{
@@ -38,7 +37,7 @@ impl Service {
         encode: impl FnOnce(OutcomeReply) -> (T, usize) + Clone + Send + 'static,
     ) -> Result<(T, Option<Reservation>), RequestError> {
         self.catalog.require_cluster_version(operation.get_required_version())?;
-        let deadline = Instant::now() + self.request_timeout;
+        let deadline = self.host.read_time() + self.request_timeout;
         let (mut timeout, mut reservation) = (self.request_timeout, None);
         loop {
             let Delivery { result, .. } =
@@ -69,10 +68,17 @@ impl Service {
             if get_required_access(operation) <= Access::Read {
                 return Err(reservation.get_budget().build_refusal(size_bytes).into());
             }
-            wait_for_memory(reservation, size_bytes, MemoryPriority::Bulk, session.received_us, deadline)
-                .await
-                .map_err(|refusal| describe_discarded_result(refusal, true))?;
-            timeout = deadline.saturating_duration_since(Instant::now());
+            wait_for_memory(
+                &*self.host,
+                reservation,
+                size_bytes,
+                MemoryPriority::Bulk,
+                session.received_us,
+                deadline,
+            )
+            .await
+            .map_err(|refusal| describe_discarded_result(refusal, true))?;
+            timeout = deadline.saturating_duration_since(self.host.read_time());
         }
     }
 

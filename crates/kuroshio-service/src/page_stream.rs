@@ -1,12 +1,11 @@
 //! A stream of feed pages whose keep-alives and authentication do not wait for the shard.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use kuroshio_proto::{FeedFilter, FeedPosition, RequestError, UnknownReason};
-use tokio::time::{Instant, sleep, timeout_at};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::sync::oneshot;
 
 use super::subscription::Subscription;
 use super::{FeedPage, Service, Session};
@@ -21,8 +20,8 @@ type FetchOutput = (Box<Subscription>, Result<FeedPage, RequestError>);
 enum FetchState {
     Idle(Box<Subscription>),
     /// A fetch that has outlasted a keep-alive. It is a task because its reservation may be an upper bound, which
-    /// must not wait for this stream's client.
-    Pending(AbortOnDropHandle<FetchOutput>),
+    /// must not wait for this stream's client. It ends with the receiver.
+    Pending(oneshot::Receiver<FetchOutput>),
 }
 
 /// The pages of an event stream or a watch.
@@ -61,7 +60,7 @@ impl PageStream {
     /// Returns the next page. It is empty after `KEEP_ALIVE_INTERVAL` without an event and after a retryable
     /// failure. An error is final, and `None` means that the node is shutting down, was removed or is cut off.
     pub async fn receive_page(&mut self) -> Option<Result<FeedPage, RequestError>> {
-        let deadline = Instant::now() + KEEP_ALIVE_INTERVAL;
+        let deadline = self.service.host.read_time() + KEEP_ALIVE_INTERVAL;
         let result =
             self.service.clone().shutdown.run_until_cancelled(self.wait_for_page(deadline)).await??;
         if self.is_feed_unreachable() && self.service.retire_if_cut_off(self.session.window.as_deref()) {
@@ -81,19 +80,30 @@ impl PageStream {
     /// Returns whether the latest page followed a failure, and no fetch has reached a leader for the request timeout.
     fn is_feed_unreachable(&self) -> bool {
         let Some(FetchState::Idle(subscription)) = &self.state else { return false };
-        subscription.outage_start_time.is_some_and(|time| time.elapsed() >= self.service.request_timeout)
+        subscription
+            .outage_start_time
+            .is_some_and(|time| self.service.host.measure_elapsed(time) >= self.service.request_timeout)
     }
 
     async fn wait_for_page(&mut self, deadline: Instant) -> Option<Result<FeedPage, RequestError>> {
         let output = match self.state.take()? {
             FetchState::Idle(subscription) => {
                 let mut fetch = fetch_page(subscription, deadline).boxed();
-                let output = timeout_at(deadline, &mut fetch).await;
-                output.map_err(|_| AbortOnDropHandle::new(tokio::spawn(fetch)))
+                self.service.host.run_until(deadline, &mut fetch).await.ok_or_else(|| {
+                    let (mut sender, receiver) = oneshot::channel();
+                    self.service.host.spawn_task(Box::pin(async move {
+                        tokio::select! {
+                            biased;
+                            () = sender.closed() => {}
+                            output = fetch => drop(sender.send(output)),
+                        }
+                    }));
+                    receiver
+                })
             }
-            FetchState::Pending(mut task) => match timeout_at(deadline, &mut task).await {
-                Ok(output) => Ok(output.ok()?),
-                Err(_) => Err(task),
+            FetchState::Pending(mut task) => match self.service.host.run_until(deadline, &mut task).await {
+                Some(output) => Ok(output.ok()?),
+                None => Err(task),
             },
         };
         let (state, result) = match output {
@@ -112,12 +122,14 @@ impl PageStream {
 }
 
 async fn fetch_page(mut subscription: Box<Subscription>, deadline: Instant) -> FetchOutput {
-    let outage_start_time = subscription.outage_start_time.take().unwrap_or_else(Instant::now);
+    let outage_start_time =
+        subscription.outage_start_time.take().unwrap_or_else(|| subscription.service.host.read_time());
     let result = match subscription.wait_for_page(deadline).await {
         Err(RequestError::Unknown(unknown)) if unknown.reason.is_retryable() => {
             let is_outage = matches!(unknown.reason, UnknownReason::Unavailable | UnknownReason::Timeout);
             subscription.outage_start_time = is_outage.then_some(outage_start_time);
-            sleep(RETRY_DELAY).await;
+            let host = &subscription.service.host;
+            host.sleep_until(host.read_time() + RETRY_DELAY).await;
             Ok(subscription.build_empty_page())
         }
         result => result,

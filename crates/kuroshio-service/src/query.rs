@@ -16,7 +16,6 @@ use kuroshio_proto::{
     ReadResponse, RequestError, Response, Unknown, codec,
 };
 use kuroshio_routing::{CallerMemory, Delivery, decode_result};
-use tokio::time::Instant;
 
 use super::body::REQUEST_OVERHEAD_BYTES;
 use super::shortage::wait_for_memory;
@@ -240,8 +239,8 @@ impl Service {
         if size_bytes <= SMALL_RESULT_BYTES || missing_bytes == 0 {
             return reservation.resize_to(size_bytes);
         }
-        let deadline = Instant::now() + RESERVATION_TIMEOUT;
-        wait_for_memory(reservation, missing_bytes, MemoryPriority::Bulk, 0, deadline).await
+        let deadline = self.host.read_time() + RESERVATION_TIMEOUT;
+        wait_for_memory(&*self.host, reservation, missing_bytes, MemoryPriority::Bulk, 0, deadline).await
     }
 
     /// Performs `operation`, whose upper bound is in `reservation`.

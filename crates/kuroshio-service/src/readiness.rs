@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use crate::ServiceHost;
+
 const READINESS_TTL: Duration = Duration::from_millis(250);
 
 /// The node's view of itself, for `/readyz` and `/metrics`.
@@ -35,6 +37,7 @@ pub trait NodeInspector: Send + Sync {
 
 /// Asks a [`NodeInspector`] at most once per `READINESS_TTL`.
 pub struct ReadinessCache {
+    host: Arc<dyn ServiceHost>,
     inspector: Arc<dyn NodeInspector>,
     /// The expiry time, whether the node was ready, and whether it was cut off.
     entry: Mutex<(Instant, bool, bool)>,
@@ -42,8 +45,8 @@ pub struct ReadinessCache {
 
 impl ReadinessCache {
     /// Creates a cache whose entry has expired.
-    pub fn new(inspector: Arc<dyn NodeInspector>) -> Self {
-        Self { inspector, entry: Mutex::new((Instant::now(), true, false)) }
+    pub fn new(host: Arc<dyn ServiceHost>, inspector: Arc<dyn NodeInspector>) -> Self {
+        Self { inspector, entry: Mutex::new((host.read_time(), true, false)), host }
     }
 
     /// Returns the source of the readiness.
@@ -63,9 +66,10 @@ impl ReadinessCache {
 
     fn get_entry(&self) -> (Instant, bool, bool) {
         let mut entry = self.entry.lock();
-        if Instant::now() >= entry.0 {
+        if self.host.read_time() >= entry.0 {
             let is_ready = self.inspector.get_readiness().is_ok();
-            *entry = (Instant::now() + READINESS_TTL, is_ready, !is_ready && self.inspector.is_cut_off());
+            *entry =
+                (self.host.read_time() + READINESS_TTL, is_ready, !is_ready && self.inspector.is_cut_off());
         }
         *entry
     }

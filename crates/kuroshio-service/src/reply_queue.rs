@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::LazyLock;
 use std::task::Waker;
+use std::time::Instant;
 
 use bytes::Bytes;
 use kuroshio_admission::{MemoryPriority, PartitionCharge};
@@ -18,12 +19,11 @@ use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{ChangesResponse, NodeId, OperationResult, Response, ShardRequest, Unknown, codec};
 use kuroshio_routing::{Delivery, ResultSink, is_ok_result};
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
 use super::query::decode_shared_result;
 use super::shortage::describe_discarded_result;
 use super::tag_table::{TagTable, is_sparse};
-use super::{FeedPage, Reservation};
+use super::{FeedPage, Reservation, ServiceHost};
 
 /// The size that is reserved for every reply from the admission of its request. A refusal for a lack of memory fits in it.
 pub const MIN_REPLY_BYTES: usize = 256;
@@ -126,6 +126,7 @@ pub struct Deliveries {
 pub struct ReplyQueue(Mutex<QueueState>);
 
 struct QueueState {
+    host: Arc<dyn ServiceHost>,
     /// Indexed by the tag of the submission. Clients may repeat their own tags.
     pending_requests: TagTable<PendingRequest>,
     /// Holds the `size_bytes` of `pending_requests` and of `results`.
@@ -141,8 +142,9 @@ struct QueueState {
 
 impl ReplyQueue {
     /// Both reservations must be empty.
-    pub fn new(reservation: Reservation, request_share: Reservation) -> Self {
+    pub fn new(host: Arc<dyn ServiceHost>, reservation: Reservation, request_share: Reservation) -> Self {
         Self(Mutex::new(QueueState {
+            host,
             pending_requests: TagTable::new(),
             reservation,
             results: VecDeque::new(),
@@ -322,7 +324,7 @@ impl QueueState {
         let task_bytes = TASK_OVERHEAD_BYTES + request.get_retained_bytes();
         let can_wait = |write: &mut Box<RetainedRequest>| {
             request.is_write
-                && Instant::now() < write.deadline
+                && self.host.read_time() < write.deadline
                 && charge.add_bytes_within(task_bytes, MemoryPriority::Medium).is_ok()
         };
         let Some(retained) = request.retained.take_if(can_wait) else { return false };

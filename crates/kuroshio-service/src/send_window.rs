@@ -10,7 +10,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 /// RFC 9113, 6.9.2.
@@ -104,13 +103,15 @@ impl SendWindow {
     }
 
     /// Ends the watches and completes, once the client keeps them waiting although it has received their frames.
-    /// `confirm_output` completes when the client has received all earlier output.
-    pub async fn retire_when_exhausted<F: Future<Output = ()>>(&self, confirm_output: impl Fn() -> F) {
+    /// `confirm_output` completes the given time after the client has received all earlier output.
+    pub async fn retire_when_exhausted<F: Future<Output = ()>>(
+        &self,
+        confirm_output: impl Fn(Duration) -> F,
+    ) {
         loop {
             self.exhaustion_signal.notified().await;
             while let Some(released_count) = self.get_released_count_if_exhausted() {
-                confirm_output().await;
-                sleep(RETIREMENT_DELAY).await;
+                confirm_output(RETIREMENT_DELAY).await;
                 if self.get_released_count_if_exhausted() == Some(released_count) {
                     return self.retirement.cancel();
                 }

@@ -1,16 +1,19 @@
 //! What a request does when its memory is not free: it waits in the queue of the budget, or reports the refusal.
 
-use std::time::Duration;
+use std::pin::pin;
+use std::time::{Duration, Instant};
 
 use kuroshio_admission::{MemoryPriority, Reservation};
 use kuroshio_proto::Unknown;
-use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::ServiceHost;
 
 /// The time in which older requests can reach the queue before an overtaken one is promoted.
 const REORDERING_DELAY: Duration = Duration::from_secs(1);
 
 /// Adds `size_bytes` to `reservation` once they are free, or refuses at `deadline`. See [`Reservation::claim_bytes`].
 pub fn wait_for_memory(
+    host: &dyn ServiceHost,
     reservation: &mut Reservation,
     size_bytes: usize,
     priority: MemoryPriority,
@@ -21,14 +24,14 @@ pub fn wait_for_memory(
     Box::pin(async move {
         let mut claim = reservation.claim_bytes(size_bytes, priority, order);
         let wait_for_grant = async {
-            if let Ok(grant) = timeout(REORDERING_DELAY, &mut claim).await {
+            if let Some(grant) = host.run_for(REORDERING_DELAY, &mut claim).await {
                 return grant;
             }
             claim.promote_if_overtaken();
             claim.await
         };
-        let grant = timeout_at(deadline, wait_for_grant).await;
-        reservation.merge_from(grant.map_err(|_| reservation.get_budget().build_refusal(size_bytes))?);
+        let grant = host.run_until(deadline, pin!(wait_for_grant)).await;
+        reservation.merge_from(grant.ok_or_else(|| reservation.get_budget().build_refusal(size_bytes))?);
         Ok(())
     })
 }
@@ -47,15 +50,23 @@ mod tests {
     use kuroshio_admission::ByteBudget;
 
     use super::*;
+    use crate::TokioHost;
 
     #[tokio::test(start_paused = true)]
     async fn only_the_oldest_overtaken_request_uses_the_free_part() {
         let budget = ByteBudget::new("tests", 4000);
         let reserve_outcome = async |received_us| {
             let (mut reservation, deadline) =
-                (budget.create_reservation(None), Instant::now() + 10 * REORDERING_DELAY);
-            let result =
-                wait_for_memory(&mut reservation, 1000, MemoryPriority::Bulk, received_us, deadline).await;
+                (budget.create_reservation(None), TokioHost.read_time() + 10 * REORDERING_DELAY);
+            let result = wait_for_memory(
+                &TokioHost,
+                &mut reservation,
+                1000,
+                MemoryPriority::Bulk,
+                received_us,
+                deadline,
+            )
+            .await;
             result.is_ok().then_some(reservation)
         };
         let unread = [reserve_outcome(3).await, reserve_outcome(4).await, reserve_outcome(5).await];

@@ -5,14 +5,13 @@
 //! its token may still reserve. Many slow streams therefore hold small pages, and leave memory for further streams.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kuroshio_admission::Reservation;
 use kuroshio_catalog::AuthorizedDatabase;
 use kuroshio_feed::SharedEvent;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{ChangesRequest, RequestError, Response};
-use tokio::time::Instant;
 
 use super::query::{QueryAttempts, build_changes_operation, compute_result_bound_bytes, fit_reservation};
 use super::{FeedPage, Service, Session, describe_unexpected_response};
@@ -77,16 +76,15 @@ pub(crate) struct StreamPager {
 
 impl StreamPager {
     /// Records a `page` that ends before the end of the feed.
-    pub fn record_full_page(&mut self, page: &FeedPage) {
-        self.full_page =
-            Some((Instant::now(), PAGE_READ_TIME + Duration::from_micros(page.get_size_bytes() as u64)));
+    pub fn record_full_page(&mut self, now: Instant, page: &FeedPage) {
+        self.full_page = Some((now, PAGE_READ_TIME + Duration::from_micros(page.get_size_bytes() as u64)));
     }
 
     /// Records that the client has taken the latest page. Returns whether the stream is behind, and its client fast.
-    pub fn record_page_request(&mut self) -> bool {
+    pub fn record_page_request(&mut self, now: Instant) -> bool {
         let Some((arrival_time, read_time)) = self.full_page.take() else { return false };
         self.client_delay =
-            (self.client_delay + arrival_time.elapsed()).saturating_sub(read_time).min(MAX_CLIENT_DELAY);
+            (self.client_delay + (now - arrival_time)).saturating_sub(read_time).min(MAX_CLIENT_DELAY);
         self.client_delay <= FAST_CLIENT_DELAY
     }
 

@@ -7,9 +7,8 @@
 use std::hash::BuildHasher;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use futures::FutureExt;
 use kuroshio_admission::MemoryPriority;
 use kuroshio_catalog::{Access, AuthorizedDatabase, Incarnation, build_not_found_error};
 use kuroshio_feed::{EventPage, FEED_TASK_BYTES, FeedId, FeedReader, PAGE_EVENT_COUNT, SharedEvent};
@@ -17,11 +16,9 @@ use kuroshio_proto::limits::FEED_PAGE_BYTES;
 use kuroshio_proto::{
     ChangesRequest, ChangesResponse, FeedFilter, FeedPosition, RequestError, Unknown, UnknownReason,
 };
-use tokio::runtime::Handle;
-use tokio::time::{Instant, sleep_until, timeout};
 
 use super::stream_pages::{StreamPager, compute_max_page_bytes};
-use super::{PageStream, Reservation, Service, Session};
+use super::{PageStream, Reservation, Service, ServiceHost, Session};
 
 /// A poll that waits less reads from the shard: the confirmation of its empty page would take a round trip as well.
 const MIN_SHARED_WAIT_MS: u32 = 1000;
@@ -84,6 +81,7 @@ pub(crate) struct Subscription {
 
 /// The router keeps the poll of a subscriber that has gone, so the token keeps a part of the request's memory until `deadline`.
 struct PollGuard {
+    host: Arc<dyn ServiceHost>,
     /// An empty reservation, or `None` once the poll has ended.
     share: Option<Reservation>,
     deadline: Instant,
@@ -91,9 +89,13 @@ struct PollGuard {
 
 impl Drop for PollGuard {
     fn drop(&mut self) {
-        if let (Some(mut reservation), Ok(runtime)) = (self.share.take(), Handle::try_current()) {
+        if let Some(mut reservation) = self.share.take() {
             reservation.force_bytes(FEED_TASK_BYTES);
-            runtime.spawn(sleep_until(self.deadline).map(|()| drop(reservation)));
+            let (host, deadline) = (self.host.clone(), self.deadline);
+            self.host.spawn_task(Box::pin(async move {
+                host.sleep_until(deadline).await;
+                drop(reservation);
+            }));
         }
     }
 }
@@ -117,15 +119,15 @@ impl Service {
             self.verify_session(&session)?;
             return result;
         };
-        let deadline = Instant::now() + Duration::from_millis(request.wait_ms.into());
+        let deadline = self.host.read_time() + Duration::from_millis(request.wait_ms.into());
         let mut subscription =
             Subscription::new(self, session, name, after, request.limit, request.build_filter());
         if let Some(page) = self.shutdown.run_until_cancelled(subscription.wait_for_page(deadline)).await {
             return page;
         }
-        let result = timeout(SHUTDOWN_POLL_TIMEOUT, subscription.fetch_page(0)).await;
+        let result = self.host.run_for(SHUTDOWN_POLL_TIMEOUT, Box::pin(subscription.fetch_page(0))).await;
         let result =
-            result.map_err(|_| Unknown::new(UnknownReason::Unavailable, "the gateway is shutting down"))?;
+            result.ok_or_else(|| Unknown::new(UnknownReason::Unavailable, "the gateway is shutting down"))?;
         subscription.deliver_page(result.map(|(page, _)| page)).await
     }
 
@@ -135,9 +137,10 @@ impl Service {
         name: &str,
         mut request: ChangesRequest,
     ) -> Result<FeedPage, RequestError> {
-        let (start_time, wait_ms) = (Instant::now(), request.wait_ms);
+        let (start_time, wait_ms) = (self.host.read_time(), request.wait_ms);
         loop {
-            request.wait_ms = wait_ms.saturating_sub(start_time.elapsed().as_millis() as u32);
+            request.wait_ms =
+                wait_ms.saturating_sub(self.host.measure_elapsed(start_time).as_millis() as u32);
             let fetch = pin!(async {
                 self.fetch_page(session, &self.resolve_feed(session, name).await?, request.clone()).await
             });
@@ -281,7 +284,7 @@ impl Subscription {
             let page = self.deliver_page(result).await?;
             if !page.events.is_empty()
                 || page.position.sequence == after.sequence
-                || deadline <= Instant::now()
+                || deadline <= service.host.read_time()
             {
                 return Ok(page);
             }
@@ -338,11 +341,15 @@ impl Subscription {
                 .position)
         };
         let service = &self.service;
-        timeout(service.request_timeout, tail.confirm_end(min_time_us, fetch_end)).await.map_err(|_| {
-            let message =
-                format!("no leader confirmed the end of the feed within {:?}", service.request_timeout);
-            Unknown::new(UnknownReason::Timeout, message)
-        })?
+        service
+            .host
+            .run_for(service.request_timeout, pin!(tail.confirm_end(min_time_us, fetch_end)))
+            .await
+            .ok_or_else(|| {
+                let message =
+                    format!("no leader confirmed the end of the feed within {:?}", service.request_timeout);
+                Unknown::new(UnknownReason::Timeout, message)
+            })?
     }
 
     /// Returns the tail if it holds the subscriber's position, or will reach it.
@@ -356,6 +363,7 @@ impl Subscription {
         if tail.is_behind(after) {
             // The tail's next page is usually under way, but only the leader can tell that `after` exists.
             let end = tokio::select! {
+                biased;
                 () = tail.wait_for_position(after) => None,
                 end = Box::pin(self.confirm_feed_end(&tail, database, start_us)) => Some(end?),
             };
@@ -368,7 +376,8 @@ impl Subscription {
 
     async fn read_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
         let start_us = self.service.feeds.read_clock_us();
-        let is_catching_up = self.pager.as_mut().is_some_and(StreamPager::record_page_request);
+        let is_catching_up =
+            self.pager.as_mut().is_some_and(|pager| pager.record_page_request(self.service.host.read_time()));
         let database = self.resolve_feed().await?;
         let tail = match self.find_current_tail(database, start_us).await? {
             Some(tail) => tail,
@@ -379,7 +388,7 @@ impl Subscription {
                         None => self.fetch_page(0).await?,
                     };
                 if let Some(pager) = self.pager.as_mut().filter(|_| !is_short) {
-                    pager.record_full_page(&page);
+                    pager.record_full_page(self.service.host.read_time(), &page);
                 }
                 let join_tail = |priority| {
                     let (feed, holder) = (get_feed_id(&database), self.session.holder);
@@ -401,7 +410,7 @@ impl Subscription {
         self.tail = Some(tail.clone());
         let start_sequence = self.after.sequence;
         // The omitted events may be trimmed by the time that a move, a shutdown or a failure interrupts this call.
-        tail.wait_for_event(&mut self.after, &self.filter, sleep_until(deadline)).await;
+        tail.wait_for_event(&mut self.after, &self.filter, self.service.host.sleep_until(deadline)).await;
         let mut page = tail.copy_page(self.after, &self.filter, self.limit, self.compute_page_bytes());
         // The empty page of a stream is only a keep-alive.
         if self.pager.is_none() && page.as_ref().is_some_and(|page| page.position.sequence == start_sequence)
@@ -433,10 +442,14 @@ impl Subscription {
 
     /// Returns the next page from a poll of this subscriber alone.
     async fn wait_at_shard(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
-        let mut guard =
-            PollGuard { share: Some(self.service.create_feed_reservation(&self.session)), deadline };
-        let result =
-            self.fetch_page(deadline.saturating_duration_since(Instant::now()).as_millis() as u32).await;
+        let mut guard = PollGuard {
+            host: self.service.host.clone(),
+            share: Some(self.service.create_feed_reservation(&self.session)),
+            deadline,
+        };
+        let result = self
+            .fetch_page(deadline.saturating_duration_since(self.service.host.read_time()).as_millis() as u32)
+            .await;
         guard.share = None;
         Ok(result?.0)
     }

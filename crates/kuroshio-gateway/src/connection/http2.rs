@@ -90,7 +90,8 @@ pub async fn serve_http2(
     let mut connection = timeout(HANDSHAKE_TIMEOUT, handshake).await?.map_err(io::Error::other)?;
     let ping_pong = connection.ping_pong().expect("ping_pong is taken once");
     let mut confirmations = pin!(tracker.confirm_receipts(ping_pong).fuse());
-    let mut exhaustion = pin!(window.retire_when_exhausted(|| tracker.confirm_output()).fuse());
+    let confirm_output = |delay| tracker.confirm_output().then(move |()| tokio::time::sleep(delay));
+    let mut exhaustion = pin!(window.retire_when_exhausted(confirm_output).fuse());
     let mut retirement = pin!(window.get_retirement_token().cancelled_owned().fuse());
     loop {
         tokio::select! {

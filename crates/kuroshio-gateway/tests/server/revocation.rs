@@ -9,7 +9,7 @@ use kuroshio_gateway::GatewayLimits;
 use kuroshio_grpc::v1::ListHeadsRequest;
 use kuroshio_proto::{NodeId, RegionId, UnknownReason, build_invalid_token_error, codec};
 use kuroshio_routing::ClusterClient;
-use kuroshio_service::{PageStream, Service};
+use kuroshio_service::{PageStream, Service, TokioHost};
 use reqwest::header::AUTHORIZATION;
 use reqwest::{Method, RequestBuilder, Response};
 use serde_json::json;
@@ -189,8 +189,14 @@ async fn stream_of_a_silent_shard_has_keep_alives_and_ends_after_the_revocation(
     let limits = GatewayLimits::default();
     let feeds = crate::harness::create_feed_hub(&gateway.cluster, &gateway.catalog, &limits);
     let inspector = Arc::new(RecoveringNode(gateway.cluster.clone()));
-    let service =
-        Arc::new(Service::new(gateway.cluster.clone(), gateway.catalog.clone(), feeds, inspector, &limits));
+    let service = Arc::new(Service::new(
+        Arc::new(TokioHost),
+        gateway.cluster.clone(),
+        gateway.catalog.clone(),
+        feeds,
+        inspector,
+        &limits,
+    ));
     let open_stream = async |token: &str| {
         let headers = [(AUTHORIZATION, format!("Bearer {token}").parse().unwrap())].into_iter().collect();
         let session = service.open_session(&headers, &Default::default()).await.unwrap();

@@ -10,6 +10,7 @@ mod placement_host;
 mod process;
 mod program;
 mod replica_host;
+mod service_host;
 mod work;
 
 use std::collections::BTreeSet;

@@ -12,6 +12,7 @@ mod feed;
 mod feed_relays;
 mod follower_reads;
 mod full_disks;
+mod gateways;
 mod graceful_stops;
 mod limited_links;
 mod log_relocation;
