@@ -27,6 +27,7 @@ fixed bug. [Their index](bugs/README.md) lists every file. See also the [bugs th
 - [The reach of tokens and certificates](decisions/credentials.md)
 - [Removing dead members early](decisions/dead-members.md)
 - [Credits that follow the queue delay](decisions/delay-based-credits.md)
+- [The backlog waits at the edge](decisions/edge-backlog.md)
 - [Refusals on busy machines](decisions/refusals-on-busy-machines.md)
 - [One disk budget](decisions/disk-budget.md)
 - [Elections on saturated nodes](decisions/elections.md)
