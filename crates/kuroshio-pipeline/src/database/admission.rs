@@ -211,6 +211,7 @@ impl Database {
 
     pub(super) fn deduplicate_arrivals(&mut self, context: &mut Context) -> Result<(), StorageError> {
         let mut uncertain_ids = Vec::new();
+        context.work.start_slice();
         for input in std::mem::take(&mut self.arrivals) {
             if let Input::Request(index) = input {
                 let Request { id, work, .. } = &self.requests[index];
@@ -225,7 +226,7 @@ impl Database {
                     }
                     continue;
                 }
-                self.preload_request(index, context)?;
+                self.admit_new_request(index, context)?;
             } else {
                 self.sequencer.push_input(input, context);
             }

@@ -118,8 +118,10 @@ impl Database {
     /// See the module documentation.
     pub fn has_bundle_capacity(&self, context: &Context) -> bool {
         let (now_us, progress) = (context.now.monotonic_us, &self.progress);
-        let unstamped_count =
-            self.arrivals.len() + progress.lookup_count + self.sequencer.count_queued_inputs();
+        let unstamped_count = self.arrivals.len()
+            + progress.lookup_count
+            + self.parked.as_ref().map_or(0, |parked| parked.new_requests.len())
+            + self.sequencer.count_queued_inputs();
         let unevaluated_count = unstamped_count as u64
             + self.get_stamped_sequence().saturating_sub(self.evaluated.header.sequence);
         unevaluated_count

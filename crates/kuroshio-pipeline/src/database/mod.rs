@@ -204,7 +204,7 @@ impl Database {
             self.write_token_fences(context);
             self.resume_deferred_lookups(context)?;
             self.deduplicate_arrivals(context)?;
-            self.preload_new_requests(context)?;
+            has_more_work |= self.preload_new_requests(context)?;
             has_more_work |= self.execute_queries(context)?;
             self.start_read_group(context);
             self.start_due_maintenance(context)?;

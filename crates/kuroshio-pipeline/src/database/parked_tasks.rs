@@ -58,7 +58,7 @@ pub(super) struct ParkedTasks {
     /// The tasks whose fetches have all returned.
     ready_indexes: VecDeque<usize>,
     /// The requests whose ids have no record, and whose preloads have yet to start.
-    pub new_requests: Vec<RequestIndex>,
+    pub new_requests: VecDeque<RequestIndex>,
     /// By whether the tasks serve bundles.
     awaited_bytes: [usize; 2],
     /// The monotonic time until which maintenance reads no partition.

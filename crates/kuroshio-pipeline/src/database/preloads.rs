@@ -33,22 +33,36 @@ pub(crate) struct Preload {
 }
 
 impl Database {
-    /// Starts the preloads of the requests whose id lookups have ended.
-    pub(super) fn preload_new_requests(&mut self, context: &mut Context) -> Result<(), StorageError> {
-        // A request with computed keys returns to the list once.
+    /// Starts a slice of the waiting preloads. Returns whether some remain.
+    pub(super) fn preload_new_requests(&mut self, context: &mut Context) -> Result<bool, StorageError> {
+        // A request with computed keys returns to the queue once.
         while let Some(parked) = self.parked.as_mut().filter(|parked| !parked.new_requests.is_empty()) {
-            let indexes = std::mem::take(&mut parked.new_requests);
-            indexes.into_iter().try_for_each(|index| self.preload_request(index, context))?;
+            let Some(index) = parked.new_requests.pop_front_if(|_| !context.work.is_slice_spent()) else {
+                return Ok(true);
+            };
+            self.preload_request(index, context)?;
         }
-        Ok(())
+        Ok(false)
     }
 
-    /// Passes a request whose id has no record to the sequencer, once its keys are in memory.
-    pub(super) fn preload_request(
+    /// Accepts a request whose id has no record. It keeps its position among the arrivals, unless it has to wait.
+    pub(super) fn admit_new_request(
         &mut self,
         index: RequestIndex,
         context: &mut Context,
     ) -> Result<(), StorageError> {
+        match &mut self.parked {
+            None => self.sequencer.push_input(Input::Request(index), context),
+            Some(parked) if context.work.is_slice_spent() || !parked.new_requests.is_empty() => {
+                parked.new_requests.push_back(index)
+            }
+            Some(_) => self.preload_request(index, context)?,
+        }
+        Ok(())
+    }
+
+    /// Passes a request to the sequencer, once its keys are in memory.
+    fn preload_request(&mut self, index: RequestIndex, context: &mut Context) -> Result<(), StorageError> {
         let predicts_keys = self.requests[index].has_preloaded_rows;
         let has_base =
             self.applied.get_buffer_layout().is_some_and(|layout| layout.base_id != CheckpointId::EMPTY);
@@ -71,17 +85,13 @@ impl Database {
             // The keys that end with a versionstamp are not known yet, and this one proves them absent.
             let (versionstamp, time) = (Versionstamp { sequence: u64::MAX, term: 0 }, BatchTime::default());
             match work {
-                // This stage has no slices, so the later requests of a long visit are predicted only after their stamp.
-                Work::Bundle(bundle)
-                    if predicts_keys && context.work.spent_ns < context.config.slice_work_ns =>
-                {
+                Work::Bundle(bundle) if predicts_keys => {
                     for (index, mutation) in
                         predict_mutations(bundle, context.now.wall_ms, &self.overlay, &mut context.work)
                     {
                         visit_mutation_accesses(&mutation, index, versionstamp, time, &mut add_key);
                     }
                 }
-                _ if predicts_keys => {}
                 _ => work.visit_accesses(versionstamp, time, add_key),
             }
         }
@@ -115,7 +125,7 @@ impl Database {
             // Only a turn may take a snapshot.
             Some(parked) => {
                 self.requests[index].has_preloaded_rows = true;
-                parked.new_requests.push(index);
+                parked.new_requests.push_back(index);
             }
             None => self.sequencer.push_input(Input::Request(index), context),
         }

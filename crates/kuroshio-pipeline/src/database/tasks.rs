@@ -19,6 +19,8 @@ use crate::job::{BaseAccess, Continuation, PipelineJob, Task};
 
 /// The inline store reads of one turn, in units of `job_read_count`. Further reads become jobs.
 const TURN_INLINE_TASK_COUNT: usize = 2;
+/// The work of a cached read of both buffers of a database with partitions.
+const BUFFER_READ_NS: u64 = 4000;
 /// After this many consecutive tasks whose rows were not cached, only one in this many is tried on the event loop.
 const COLD_TASK_COUNT: usize = 8;
 
@@ -123,7 +125,11 @@ impl Database {
         context: &mut Context,
     ) -> Result<(), ReadError> {
         let state = &mut self.tasks;
-        if read_count > 0 && state.inline_read_count >= context.config.job_read_count * TURN_INLINE_TASK_COUNT
+        // These tasks share no job, so they would be slow as jobs. The slices of their stages bound them instead.
+        let is_sliced = access.is_some() && matches!(task, Task::Preload(_) | Task::Read { .. });
+        if read_count > 0
+            && !is_sliced
+            && state.inline_read_count >= context.config.job_read_count * TURN_INLINE_TASK_COUNT
         {
             return Err(ReadError::NotCached);
         }
@@ -137,7 +143,10 @@ impl Database {
                 return Err(ReadError::NotCached);
             }
         }
-        state.inline_read_count += read_count;
+        match is_sliced {
+            true => context.work.charge_work(BUFFER_READ_NS * read_count as u64),
+            false => state.inline_read_count += read_count,
+        }
         let key_space = context.get_key_space(self.id);
         let snapshot: &dyn StoreSnapshot = match access {
             Some(access) => &*access.snapshot,

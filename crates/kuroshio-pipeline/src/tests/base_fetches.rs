@@ -212,6 +212,28 @@ fn keys_and_ranges_of_a_request_share_their_rounds() {
 }
 
 #[test]
+fn burst_of_cold_requests_takes_slices_and_no_job_each() {
+    let mut host = start_cold_host(2000);
+    host.run_until_idle();
+    for index in 0..2000 {
+        host.send_mutations(DATABASE, vec![Mutation::Delete { key: key!["queue", index] }]);
+        host.send_request(
+            DATABASE,
+            Operation::Read(ReadRequest { keys: vec![key!["other", index]], ..ReadRequest::default() }),
+        );
+    }
+    host.advance_pipeline();
+    let fetch_count = host.partitions.fetches.len();
+    assert!((100..500).contains(&fetch_count), "one turn has started {fetch_count} fetches");
+    host.run_until_idle();
+    let job_count = host.pipeline.get_metrics().job_count;
+    assert!(
+        host.replies.values().filter(|result| result.is_ok()).count() == 4000 && job_count < 100,
+        "job_count is {job_count}"
+    );
+}
+
+#[test]
 fn leader_keeps_the_rows_that_it_has_fetched_for_a_read() {
     let mut host = start_cold_host(10);
     let read = Operation::Read(ReadRequest { keys: vec![key!["queue", 1]], ..ReadRequest::default() });
