@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 use kuroshio_catalog::{CatalogClient, PartitionName};
 use kuroshio_proto::{
     CheckpointAssignment, CheckpointId, CheckpointStatus, CheckpointStep, DatabaseId, Operation,
-    OperationResult, PartitionMap, RequestError, Response, Route, TERMS_PER_ACCEPTED_LOSS, Unknown,
+    OperationResult, PartitionMap, RequestError, Response, Route, ShardId, TERMS_PER_ACCEPTED_LOSS, Unknown,
     UnknownReason,
 };
 use kuroshio_routing::ClusterClient;
@@ -35,8 +35,8 @@ pub struct CheckpointDriver {
     pub(crate) directory: Arc<dyn PartitionDirectory>,
     pub(crate) config: CheckpointConfig,
     pub(crate) metrics: Mutex<CheckpointMetrics>,
-    /// By database, term and frozen id.
-    running: Mutex<BTreeMap<(DatabaseId, u64, u64), RunningCheckpoint>>,
+    /// By database, shard, term and frozen id.
+    running: Mutex<BTreeMap<(DatabaseId, ShardId, u64, u64), RunningCheckpoint>>,
 }
 
 #[derive(Default)]
@@ -96,10 +96,10 @@ impl CheckpointDriver {
         Self { client: CatalogClient::new(cluster), directory, config, metrics, running }
     }
 
-    /// Returns once the frozen buffer is gone or its owner has a later leader, and at once for a repeated `assignment`.
+    /// Returns once the frozen buffer is gone or has another owner or leader, and at once for a repeated `assignment`.
     pub async fn drive_checkpoint(&self, assignment: CheckpointAssignment) {
         let CheckpointAssignment { route, term, frozen_id } = assignment;
-        let key = (route.database, term, frozen_id.0);
+        let key = (route.database, route.shard, term, frozen_id.0);
         if self.running.lock().contains_key(&key) {
             return;
         }
@@ -108,7 +108,12 @@ impl CheckpointDriver {
         let (mut delayed_version, mut failure_count) = (None, 0);
         loop {
             let result = match self.perform_step(route, CheckpointStep::Describe).await {
-                Ok(status) if status.term != term || status.frozen_id != Some(frozen_id) => break,
+                Ok(status)
+                    if (status.shard, status.term, status.frozen_id)
+                        != (Some(route.shard), term, Some(frozen_id)) =>
+                {
+                    break;
+                }
                 Ok(status) => {
                     let oldest_write_us = self.read_time_us() - 1000 * status.checkpoint_age_ms as i64;
                     self.running.lock().entry(key).and_modify(|running| {
@@ -220,12 +225,12 @@ impl Checkpoint<'_> {
 
     /// Performs `step` on the owner, and repeats it while a move keeps it from having an effect.
     async fn change_owner(&self, step: CheckpointStep) -> Result<CheckpointStatus, RequestError> {
+        let get_identity =
+            |status: &CheckpointStatus| (status.shard, status.term, status.frozen_id, status.map.version);
         let mut attempt_index = 0;
         loop {
             let status = self.driver.perform_step(self.owner, step.clone()).await?;
-            if (status.term, status.frozen_id, status.map.version)
-                != (self.status.term, self.status.frozen_id, self.status.map.version)
-            {
+            if get_identity(&status) != get_identity(&self.status) {
                 return Ok(status);
             }
             if !status.is_moving {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_FAILED_CHECK_BYTES, MAX_KEY_BYTES};
-use crate::{InvalidRequest, Key, KeyRange, RangeRead, Route};
+use crate::{InvalidRequest, Key, KeyRange, RangeRead, Route, ShardId};
 
 /// The `load_id` of every partition. A database with this id never gets partitions itself.
 pub const PARTITION_LOAD_ID: u64 = 0xfffe << 48;
@@ -125,7 +125,9 @@ pub enum CheckpointStep {
 /// The buffers and partitions of a database, in the applied state of its leader.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointStatus {
-    /// The Raft term of the answering leader.
+    /// The answering owner. It is `None` only in the default.
+    pub shard: Option<ShardId>,
+    /// The Raft term of its leader.
     pub term: u64,
     /// See [`crate::DatabaseStatus::revision`].
     pub revision: u64,
@@ -224,7 +226,7 @@ pub enum BaseError {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{DatabaseId, ShardId};
+    use crate::DatabaseId;
 
     fn build_map(ranges: &[(u8, u8)]) -> PartitionMap {
         let build_entry = |&(start, end): &(u8, u8)| PartitionEntry {

@@ -47,7 +47,12 @@ fn load_checkpoint_status(
     now_ms: u64,
 ) -> Result<CheckpointStatus, ReadError> {
     let Descriptor { header, contents, .. } = Descriptor::load_record(view)?;
-    let status = CheckpointStatus { term, revision: header.revision, ..CheckpointStatus::default() };
+    let status = CheckpointStatus {
+        shard: Some(view.key_space.shard),
+        term,
+        revision: header.revision,
+        ..CheckpointStatus::default()
+    };
     let Some(buffers) = contents.buffers else { return Ok(status) };
     Ok(CheckpointStatus {
         is_partitioned: true,

@@ -13,8 +13,9 @@ use futures::task::LocalSpawnExt;
 use kuroshio_catalog::PartitionName;
 use kuroshio_partitions::{BaseFetcher, CheckpointConfig, CheckpointDriver, PartitionDirectory};
 use kuroshio_proto::{
-    BaseFetch, BaseResult, CheckpointAssignment, CheckpointId, DatabaseId, Key, NodeId, Now, Operation,
-    OperationResult, RequestError, Route, ShardId, ShardRequest, Unknown, UnknownReason, codec,
+    BaseFetch, BaseResult, CheckpointAssignment, CheckpointId, CheckpointStatus, DatabaseId, Key, NodeId,
+    Now, Operation, OperationResult, RequestError, Route, ShardId, ShardRequest, Unknown, UnknownReason,
+    codec,
 };
 use kuroshio_routing::{ClusterClient, Delivery, ResultSink, Submission};
 use parking_lot::{Mutex, MutexGuard};
@@ -226,10 +227,11 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(seed: u64, config: CheckpointConfig) -> Self {
+        let status = CheckpointStatus { shard: Some(OWNER.shard), ..CheckpointStatus::default() };
         let client = Arc::new(Client(Mutex::new(State {
             time_us: 0,
             random: StdRng::seed_from_u64(seed),
-            owner_states: vec![OwnerState::default()],
+            owner_states: vec![OwnerState { status, ..OwnerState::default() }],
             partitions: Vec::new(),
             fault_probability: 0.0,
             is_unanswered: |_| false,
