@@ -7,6 +7,7 @@
 //! Either shard may have resumed from old disks. So the driver continues an import, and frees a source, only after comparing
 //! the histories of both.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -14,8 +15,8 @@ use std::time::Duration;
 use kuroshio_admission::{BulkRate, ByteBudget};
 use kuroshio_catalog::{Catalog, CatalogClient, build_step_request};
 use kuroshio_proto::{
-    MoveAssignment, MoveCursor, MoveStatus, MoveStep, RequestError, Residence, Route, ShardId, TargetState,
-    Unknown, UnknownReason,
+    DatabaseId, MoveAssignment, MoveCursor, MoveStatus, MoveStep, RequestError, Residence, Route, ShardId,
+    TargetState, Unknown, UnknownReason,
 };
 use kuroshio_routing::ClusterClient;
 use parking_lot::Mutex;
@@ -24,6 +25,8 @@ use crate::transfer::Transfer;
 
 /// The interval at which a target asks whether its source has aborted.
 const IMPORT_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// The time for which the status names a move that lacked disk space. It exceeds the delay of the alert.
+const BLOCKED_MOVE_RETENTION: Duration = Duration::from_secs(15 * 60);
 const SLOT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval at which a move without a slot checks that its target still answers.
 const TARGET_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -73,6 +76,19 @@ pub struct MoveDriver {
     reserved_until_us: AtomicU64,
     transfer_count: AtomicUsize,
     pub(crate) metrics: Mutex<MoveMetrics>,
+    blocked_moves: Mutex<BTreeMap<DatabaseId, BlockedMove>>,
+}
+
+/// A move that was aborted for lack of disk space.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct BlockedMove {
+    /// Its target.
+    pub target: ShardId,
+    /// The refusal.
+    pub cause: String,
+    /// The size that the target had taken.
+    pub copied_bytes: u64,
+    time_us: u64,
 }
 
 /// What a [`MoveDriver`] has done since its start.
@@ -110,7 +126,7 @@ impl MoveDriver {
         chunk_budget: Arc<ByteBudget>,
         config: MoveConfig,
     ) -> Self {
-        let (reserved_until_us, transfer_count, metrics) = Default::default();
+        let (reserved_until_us, transfer_count, metrics, blocked_moves) = Default::default();
         Self {
             client: CatalogClient::new(cluster),
             config,
@@ -120,6 +136,7 @@ impl MoveDriver {
             reserved_until_us,
             transfer_count,
             metrics,
+            blocked_moves,
         }
     }
 
@@ -199,6 +216,13 @@ impl MoveDriver {
             transfer_count: self.transfer_count.load(Ordering::Relaxed) as u64,
             ..*self.metrics.lock()
         }
+    }
+
+    /// Returns the databases whose last move has recently been aborted for lack of disk space.
+    pub fn list_blocked_moves(&self) -> BTreeMap<DatabaseId, BlockedMove> {
+        let (mut moves, now_us) = (self.blocked_moves.lock(), self.read_time_us());
+        moves.retain(|_, blocked| Duration::from_micros(now_us - blocked.time_us) < BLOCKED_MOVE_RETENTION);
+        moves.clone()
     }
 
     pub(crate) fn read_time_us(&self) -> u64 {
@@ -293,11 +317,15 @@ impl MoveDriver {
             }
             let mut transfer = Transfer::new(self, assignment, target, *cursor, latency_us, progress_us);
             let result = transfer.run_to_end().await;
+            let copied_bytes = transfer.acknowledged_bytes;
             *known_cursor = Some(transfer.acknowledged_cursor);
             if let Err(RequestError::Unknown(cause)) = &result
                 && cause.reason == UnknownReason::DiskFull
             {
                 tracing::warn!(?route, generation, %cause, "aborting a move that would fill a disk");
+                let (cause, time_us) = (cause.message.clone(), self.read_time_us());
+                let blocked_move = BlockedMove { target: target.shard, cause, copied_bytes, time_us };
+                self.blocked_moves.lock().insert(route.database, blocked_move);
                 self.abort_move(assignment).await?;
             }
             result?;
@@ -322,6 +350,7 @@ impl MoveDriver {
                 tracing::info!(?route, generation, target = %target.shard, "activated the target of a move");
                 self.perform_step(route, generation, MoveStep::Release).await?;
                 self.metrics.lock().completed_count += 1;
+                self.blocked_moves.lock().remove(&route.database);
             }
             (_, Residence::Sealed { .. }) => return Err(self.report_sealed_source(route, target.shard)),
             // Its copy may soon be released.

@@ -6,4 +6,4 @@
 mod driver;
 mod transfer;
 
-pub use driver::{MoveConfig, MoveDriver, MoveMetrics};
+pub use driver::{BlockedMove, MoveConfig, MoveDriver, MoveMetrics};

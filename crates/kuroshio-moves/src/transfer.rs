@@ -60,7 +60,7 @@ pub(crate) struct Transfer<'a> {
     pub(crate) acknowledged_cursor: MoveCursor,
     unacknowledged_chunks: FuturesUnordered<BoxFuture<'a, Acknowledgment>>,
     unacknowledged_bytes: usize,
-    acknowledged_bytes: u64,
+    pub acknowledged_bytes: u64,
     is_sealed: bool,
     window_bytes: usize,
     min_latency_us: u64,

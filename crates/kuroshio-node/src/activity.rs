@@ -15,7 +15,6 @@ use kuroshio_proto::{DatabaseId, RegionId, ShardId};
 use kuroshio_replica::{Job, JobKind, JobResult};
 use parking_lot::Mutex;
 
-use crate::capacity::DatabaseSize;
 use crate::cpu_time::read_cpu_time;
 use crate::database_usage::{RequestCounts, UsageMap};
 
@@ -151,7 +150,7 @@ impl Activity {
             }
             let tenants = shard.databases.iter().copied().filter(|sample| !sample.database.is_system());
             samples.extend(tenants.clone());
-            let largest = tenants.max_by_key(DatabaseSize::compute_stored_bytes);
+            let largest = tenants.max_by_key(DatabaseSample::get_stored_bytes);
             largest_samples.extend(largest.map(|sample| (shard.shard, sample)));
         }
         let (now, mut loads) = (Instant::now(), self.database_loads.lock());

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 
-use kuroshio_placement::DatabaseSample;
 use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
@@ -24,19 +23,13 @@ pub struct DatabaseSize {
     pub stored_bytes: u64,
 }
 
-impl DatabaseSize {
-    pub(crate) fn compute_stored_bytes(sample: &DatabaseSample) -> u64 {
-        sample.size_bytes + sample.feed_bytes
-    }
-}
-
 impl Node {
     pub(crate) fn list_largest_databases(&self) -> BTreeMap<String, DatabaseSize> {
         let samples = self.activity.get_database_loads().largest_samples.clone();
         let ids: Vec<_> = samples.values().map(|sample| sample.database).collect();
         let mut names = self.get_catalog().find_database_names(&ids);
         let sizes = samples.iter().filter_map(|(shard, sample)| {
-            let stored_bytes = DatabaseSize::compute_stored_bytes(sample);
+            let stored_bytes = sample.get_stored_bytes();
             Some((shard.to_string(), DatabaseSize { name: names.remove(&sample.database)?, stored_bytes }))
         });
         sizes.collect()

@@ -63,6 +63,7 @@ impl ReplicaReport {
             last_entry: (status.last_term, status.last_index),
             commit_index: status.commit_index,
             applied_index: status.applied_index,
+            size_bytes: 0,
         }
     }
 
@@ -140,8 +141,14 @@ fn list_latency_reports(topology: &Topology, window: &ActivityWindow) -> Vec<Lat
 impl Node {
     pub(crate) fn collect_status(&self) -> NodeStatus {
         let topology = self.get_catalog().get_topology();
-        let ((replicas, problems), window) =
+        let ((mut replicas, problems), window) =
             (self.inspect_replicas(&topology), self.activity.get_recent_window());
+        // The readiness does without the sizes, which take time to estimate.
+        for shard in self.core.list_shard_reports().into_keys() {
+            if let Some(replica) = replicas.iter_mut().find(|replica| replica.shard == shard.to_string()) {
+                replica.size_bytes = self.store.estimate_shard_bytes(shard);
+            }
+        }
         let disk = *self.disk.lock();
         let now = self.clock.read_now();
         let mut warnings = self.credentials.list_warnings(now.get_later_time_ms());

@@ -276,13 +276,15 @@ fn register_network_metrics(registry: &mut Registry, node: &Node) {
 }
 
 fn register_placement_metrics(registry: &mut Registry, node: &Node) {
-    let Some(status) = node.placement_status.lock().clone() else { return };
-    let tasks = Task::ALL.map(|task| (vec![("task", task.get_name().to_owned())], task));
-    let iter_obstacles = |task| status.obstacles.iter().filter(move |obstacle| obstacle.task == task);
+    let topology = node.get_catalog().get_topology();
+    let (transfers, obstacles) =
+        (node.list_transfer_reports(&topology), node.list_obstacle_reports(&topology));
+    let tasks = Task::ALL.map(Task::get_name).map(|task| (vec![("task", task.to_owned())], task));
+    let iter_obstacles = |task: &'static str| obstacles.iter().filter(move |obstacle| obstacle.task == task);
     register_metrics!(registry, tasks, |task| {
-        add_gauge "placement_transfers" "Replicas that are being copied, or wait for that" = status.transfers.iter().filter(|transfer| transfer.task == *task).count();
-        add_gauge "placement_obstacles" "Changes that cannot proceed" = iter_obstacles(*task).count();
-        add_gauge "placement_missing_bytes" "The most disk space that one of them lacks" = iter_obstacles(*task).map(|obstacle| obstacle.missing_bytes).max().unwrap_or(0);
+        add_gauge "placement_transfers" "Replicas that are being copied, or wait for that" = transfers.iter().filter(|transfer| transfer.task == *task).count();
+        add_gauge "placement_obstacles" "Changes that cannot proceed" = iter_obstacles(task).count();
+        add_gauge "placement_missing_bytes" "The most disk space that one of them lacks" = iter_obstacles(task).map(|obstacle| obstacle.missing_bytes).max().unwrap_or(0);
     });
 }
 

@@ -1,14 +1,18 @@
-//! The controller's part of a node's status: the copies of replicas, and the changes that cannot proceed.
+//! The part of a node's status that concerns placement: the copies of replicas, and the changes that cannot proceed.
 
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use kuroshio_catalog::Topology;
+use kuroshio_moves::{BlockedMove, MoveDriver};
 use kuroshio_placement::{Subject, Task};
 use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
 use crate::status::NodeAnswer;
+
+/// The shards or nodes that one line names. The JSON form has all.
+const MAX_SUBJECT_COUNT: usize = 6;
 
 /// The copy of one replica.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -34,7 +38,7 @@ pub struct TransferReport {
 pub struct ObstacleReport {
     /// `repair`, `drain`, `move` or `balance`.
     pub task: String,
-    /// `shard REGION.INDEX` or `node NAME`.
+    /// `shard REGION.INDEX`, `node NAME` or `database "NAME"`.
     pub subject: String,
     /// The cause.
     pub reason: String,
@@ -67,6 +71,26 @@ impl Node {
             reason: obstacle.reason.clone(),
             missing_bytes: obstacle.missing_bytes,
         });
+        reports.chain(self.list_blocked_move_reports()).collect()
+    }
+
+    /// Describes the moves from this node's shards that were aborted for lack of space, whoever has requested them.
+    fn list_blocked_move_reports(&self) -> Vec<ObstacleReport> {
+        let moves = self.move_driver.get().map(MoveDriver::list_blocked_moves).unwrap_or_default();
+        let names = self.get_catalog().find_database_names(&Vec::from_iter(moves.keys().copied()));
+        let loads = self.activity.get_database_loads();
+        let reports = names.into_iter().filter_map(|(database, name)| {
+            // Without a sample, the database has been deleted or has left.
+            let stored_bytes =
+                loads.samples.iter().find(|sample| sample.database == database)?.get_stored_bytes();
+            let BlockedMove { target, cause, copied_bytes, .. } = &moves[&database];
+            Some(ObstacleReport {
+                task: Task::Move.get_name().into(),
+                subject: format!("database {name:?}"),
+                reason: format!("it was aborted on its way to shard {target}, because {cause}"),
+                missing_bytes: stored_bytes.saturating_sub(*copied_bytes),
+            })
+        });
         reports.collect()
     }
 }
@@ -94,7 +118,11 @@ pub(crate) fn describe_placement(nodes: &[NodeAnswer]) -> (Vec<String>, Vec<Stri
             groups.entry((obstacle.task.as_str(), &obstacle.reason)).or_default().push(obstacle);
         }
         for ((task, reason), obstacles) in groups {
-            let subjects = obstacles.iter().map(|obstacle| &obstacle.subject).join(", ");
+            let mut subjects =
+                obstacles.iter().take(MAX_SUBJECT_COUNT).map(|obstacle| &obstacle.subject).join(", ");
+            if obstacles.len() > MAX_SUBJECT_COUNT {
+                subjects += &format!(" and {} more", obstacles.len() - MAX_SUBJECT_COUNT);
+            }
             let shortfall = match obstacles.iter().map(|obstacle| obstacle.missing_bytes).max() {
                 Some(missing_bytes @ 1..) => {
                     format!(

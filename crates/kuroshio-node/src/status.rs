@@ -83,7 +83,7 @@ pub struct NodeStatus {
     pub largest_databases: BTreeMap<String, DatabaseSize>,
     /// On a controller, the replicas of its region that are being copied or wait for that.
     pub transfers: Vec<TransferReport>,
-    /// On a controller, the changes in its region that cannot proceed.
+    /// The changes that cannot proceed: on a controller those in its region, and the moves from the shards that it leads.
     pub obstacles: Vec<ObstacleReport>,
 }
 
@@ -159,6 +159,8 @@ pub struct ReplicaReport {
     pub commit_index: u64,
     /// The highest log index that the state store reflects.
     pub applied_index: u64,
+    /// Its approximate size on disk.
+    pub size_bytes: u64,
 }
 
 /// The state of a link to another node.

@@ -79,9 +79,9 @@ async fn repair_without_space_is_reported_and_starts_once_the_space_returns() {
     wait_until("the status names the missing bytes", &has_obstacle).await;
     let survivors = cluster.file.nodes[1..].iter().map(|node| cluster.fetch_samples(&node.name));
     let samples = futures::future::join_all(survivors).await.concat();
-    let gauge =
-        samples.lines().find(|line| line.starts_with("kuroshio_placement_obstacles{task=\"repair\"}"));
-    assert!(gauge.is_some_and(|line| !line.ends_with(" 0.0")), "{gauge:?}");
+    let gauges =
+        samples.lines().filter(|line| line.starts_with("kuroshio_placement_obstacles{task=\"repair\"}"));
+    assert!(gauges.clone().any(|line| !line.ends_with(" 0.0")), "{:?}", Vec::from_iter(gauges));
 
     disk.remove_foreign_file();
     wait_until("every shard has three voters", async || {
@@ -89,6 +89,29 @@ async fn repair_without_space_is_reported_and_starts_once_the_space_returns() {
         replicas.len() == 5
             && replicas.iter().all(|replica| replica.voters.len() == 3)
             && !has_obstacle().await
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn requested_move_without_space_is_reported() {
+    let mut cluster = TestCluster::start(&["--regions=2", "--rtt-ms=10", FLAGS[1]]).await;
+    let [home, target] = [0, 1].map(|index| cluster.file.regions[index].clone());
+    let [node, full_node] = [0, 5].map(|index| cluster.file.nodes[index].name.clone());
+    write_bundles(&cluster.create_database("game", &home).await, 0..20).await;
+    let disk = mount_disk(&mut cluster, &full_node).await;
+    disk.write_foreign_file(150);
+    wait_until("the node has measured its disk", async || {
+        cluster.read_status(&full_node).await.disk.free_bytes < 200 << 20
+    })
+    .await;
+    let body = json!({"home_region": target});
+    assert_eq!(cluster.send_request(&node, "POST", "/v1/databases/game/move", Some(body)).await.0, 202);
+    wait_until("the status names the move", async || {
+        let notices =
+            cluster.send_request(&node, "GET", "/v1/cluster/status", None).await.1["notices"].to_string();
+        notices.contains(r#"the move of database \"game\" cannot proceed"#)
+            && notices.contains("MiB) are missing")
     })
     .await;
 }
