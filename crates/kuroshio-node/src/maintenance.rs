@@ -198,8 +198,7 @@ impl Node {
         if let Err(error) = self.directory.allocate_startup_space(&self.disk_budget) {
             tracing::warn!(%error, "cannot allocate the disk space for the next start");
         }
-        let DiskSpace { free_bytes, compaction_bytes, .. } = space;
-        Ok(DiskReport { free_bytes, total_bytes, reserve_bytes: space.get_reserve_bytes(), compaction_bytes })
+        Ok(DiskReport::new(space, total_bytes))
     }
 }
 

@@ -188,7 +188,7 @@ impl Node {
             override_nonce: hex::encode(rand::random::<[u8; 16]>()),
             activity: Activity::default(),
             scan_monitor: Arc::default(),
-            disk: Mutex::default(),
+            disk: DiskReport::new(space, total_bytes).into(),
             placement_status: Mutex::default(),
             disk_budget,
             survey: StatusSurvey::default(),

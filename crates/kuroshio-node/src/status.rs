@@ -102,6 +102,11 @@ pub struct DiskReport {
 }
 
 impl DiskReport {
+    pub(crate) fn new(space: kuroshio_admission::DiskSpace, total_bytes: u64) -> Self {
+        let (free_bytes, compaction_bytes) = (space.free_bytes, space.compaction_bytes);
+        Self { free_bytes, total_bytes, reserve_bytes: space.get_reserve_bytes(), compaction_bytes }
+    }
+
     pub(crate) fn is_full(&self) -> bool {
         self.free_bytes < self.reserve_bytes
     }
