@@ -15,7 +15,7 @@ paths:
     post:
       operationId: commitBundle
       summary: Applies a bundle atomically, at most once per request id.
-      parameters: [$ref: "#/components/parameters/Incarnation"]
+      parameters: [$ref: "#/components/parameters/Incarnation", $ref: "#/components/parameters/Trace"]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Bundle"}}}
@@ -102,7 +102,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
       operationId: readEntries
-      parameters: [$ref: "#/components/parameters/Incarnation"]
+      parameters: [$ref: "#/components/parameters/Incarnation", $ref: "#/components/parameters/Trace"]
       summary: Reads keys and ranges from one snapshot.
       requestBody:
         required: true
@@ -649,6 +649,7 @@ components:
       in: query
       description: The request is a conflict in any other database of the name. After a recreation, string ids, UUIDv7s from before it, updates and moves require it.
       schema: {type: integer, format: int64, minimum: 0}
+    Trace: {name: trace, in: query, description: Adds a Server-Timing header that shows where the request waited., schema: {type: boolean}}
     TokenId: {name: id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
 
   headers:

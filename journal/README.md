@@ -14,6 +14,8 @@ fixed bug. [Their index](bugs/README.md) lists every file. See also the [bugs th
 - [Backup, restore and import](decisions/backup.md)
 - [The backup of all databases](decisions/backup-of-all-databases.md)
 - [Verifying every answer of a benchmark](decisions/bench-verifier.md)
+- [A benchmark on terabytes](decisions/large-benchmark.md)
+- [Where one request waited](decisions/traces.md)
 - [The catalog's tree of peers](decisions/catalog-tree.md)
 - [The catalog](decisions/catalog.md)
 - [The checkpoint driver and the fetcher](decisions/checkpoint-driver.md)

@@ -89,7 +89,8 @@ class LocalRun:
         self.stack.enter_context(run_process(probe_command, self.output_directory / "floor.log", cpus))
         log_path = self.output_directory / "bench.log"
         command = [self.arguments.bench_program or self.arguments.program, "bench", f"--cluster={cluster_path}"]
-        command += [f"--workload={workload_path}", f"--report={log_path.with_suffix('.json')}", *flags]
+        command += [f"--workload={workload_path}", f"--report={log_path.with_suffix('.json')}"]
+        command += [f"--threads={len(cpus)}", "--trace-percent=5", *flags]
         bench = Bench(self.stack.enter_context(run_process(command, log_path, cpus)).process, log_path)
         # The progress of a long preload should be visible.
         tail = self.stack.enter_context(subprocess.Popen(["tail", "-n+1", "-f", log_path], stdout=sys.stderr))

@@ -18,7 +18,7 @@ MIN_CORE_S_PER_STORED_GB = 5
 REPLICA_COUNT = 3
 LISTED_NODE_COUNT = 5
 # A gauge keeps its value for at most this long without a new sample.
-MAX_SAMPLE_AGE_S = 20
+MAX_SAMPLE_AGE_S = 30
 WORK_SECTION = "Per transaction, or per kB of a stage"
 
 # The cells of one column, by section and row.
@@ -39,6 +39,13 @@ def format_latencies(percentiles: Json) -> str:
 
 def format_ratio(dividend: float, divisor: float) -> str:
     return format_number(dividend / divisor) if divisor else ""
+
+
+def format_trace(parts_ms: dict[str, float]) -> str:
+    """Lists the parts that have at least 5% of the total."""
+    names = (name for name in parts_ms if name != "total" and parts_ms[name] >= 0.05 * parts_ms["total"])
+    parts = (f"{name} {format_number(parts_ms[name])}" for name in sorted(names, key=lambda name: -parts_ms[name]))
+    return f"{format_number(parts_ms['total'])}: {', '.join(parts)}"
 
 
 def get_quantile(values: Sequence[float], quantile: float) -> float:
@@ -207,6 +214,9 @@ class Summary:
                 ),
                 "The busiest event loop": self.describe_node(busiest_node, "loop_s", interval),
             }
+        if traces := phase.get("traces"):
+            result["The typical traced commit"] = format_trace(traces["typical_ms"])
+            result["The slowest 1% of them"] = f"{format_trace(traces['slowest_ms'])} (of {traces['count']:,})"
         work = self.describe_work(interval, completed_count)
         fetched_count = self.sum_increases("pipeline_fetched_keys_total", interval)
         work["Keys fetched from the store"] = format_ratio(fetched_count, completed_count)
@@ -240,7 +250,8 @@ class Summary:
             for row in phase["rows"]:
                 if (row["tenant"], row["home_region"]) == (name, None) and row["offered_per_s"]:
                     percent = 100 * row["completed_per_s"] / row["offered_per_s"]
-                    suffix = f" ({percent:.0f}% completed)" if row["unknown_counts"] else ""
+                    unknown_count = sum(row["unknown_counts"].values())
+                    suffix = f" ({unknown_count:,} unanswered, {percent:.0f}% completed)" if unknown_count else ""
                     return format_latency(row["commit_excess_ms"]["p99"]) + suffix
             return ""
 

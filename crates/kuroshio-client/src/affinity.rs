@@ -90,7 +90,7 @@ mod tests {
 
     fn build_reply(preferred_gateway_id: Option<u32>) -> StreamReply {
         let result = Some(stream_reply::Result::Read(Default::default()));
-        StreamReply { tag: 0, result, preferred_gateway_id }
+        StreamReply { tag: 0, result, preferred_gateway_id, ..Default::default() }
     }
 
     #[test]

@@ -138,8 +138,13 @@ impl Client {
             min_sequence = request.min_sequence.or_else(|| sequences.get_sequence(database));
             request.min_sequence = min_sequence;
         }
+        let handle_server_timing = self.0.config.handle_server_timing;
         Ok(self.send_operation(database, operation, deadline)?.map(move |reply| {
-            reply?.parse_result().inspect(|response| sequences.record_response(&name, response, min_sequence))
+            let reply = reply?;
+            if let (Some(handle_timing), Some(timing)) = (handle_server_timing, &reply.server_timing) {
+                handle_timing(timing);
+            }
+            reply.parse_result().inspect(|response| sequences.record_response(&name, response, min_sequence))
         }))
     }
 

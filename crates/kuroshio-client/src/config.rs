@@ -39,6 +39,9 @@ pub struct ClientConfig {
     /// Whether the client probes its gateways continuously, and leaves a paused one whatever `silence_timeout` is.
     #[doc(hidden)]
     pub detects_pauses: bool,
+    /// If set, the cluster traces this client's commits and small reads. Before each returns, its task calls this function with the
+    /// times, in the form of a `Server-Timing` header.
+    pub handle_server_timing: Option<fn(&str)>,
 }
 
 impl ClientConfig {
@@ -59,6 +62,7 @@ impl ClientConfig {
             transaction_cache_bytes: 64 << 20,
             max_transaction_run_count: 20,
             detects_pauses: false,
+            handle_server_timing: None,
         }
     }
 }

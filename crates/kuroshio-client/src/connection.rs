@@ -11,7 +11,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::stream;
-use kuroshio_grpc::{CLIENT_ADDRESS_HEADER, KuroshioClient, MAX_REPLY_MESSAGE_BYTES, parse_status};
+use kuroshio_grpc::{
+    CLIENT_ADDRESS_HEADER, KuroshioClient, MAX_REPLY_MESSAGE_BYTES, TRACE_HEADER, parse_status,
+};
 use kuroshio_proto::{RequestError, Unknown, UnknownReason};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -200,6 +202,7 @@ pub(crate) struct Connection {
     url: String,
     endpoint: Endpoint,
     interceptor: TokenInterceptor,
+    is_traced: bool,
     stub_sender: watch::Sender<GatewayStub>,
     connect_timeout: Duration,
 }
@@ -223,6 +226,7 @@ impl Connection {
             url,
             endpoint,
             interceptor,
+            is_traced: config.handle_server_timing.is_some(),
             stub_sender,
             connect_timeout,
         };
@@ -279,7 +283,11 @@ impl Connection {
         });
         let start_ms = shared.read_clock_ms();
         let mut stub = self.stub_sender.borrow().clone();
-        let response = timeout(self.connect_timeout, stub.exchange(requests)).await.map_err(|_| {
+        let mut request = Request::new(requests);
+        if self.is_traced {
+            request.metadata_mut().insert(TRACE_HEADER, AsciiMetadataValue::from_static("true"));
+        }
+        let response = timeout(self.connect_timeout, stub.exchange(request)).await.map_err(|_| {
             Status::deadline_exceeded(format!(
                 "no reply within the connect_timeout of {:?}",
                 self.connect_timeout

@@ -371,10 +371,11 @@ impl NodeCore {
                     );
                 }
                 RouterOutput::Result(Caller { sink, tag, sample_start }, result) => {
+                    let delivery = Delivery::new(tag, result);
                     outputs
                         .request_samples
-                        .extend(sample_start.map(|start| start.finish_sample(now, &result)));
-                    outputs.results.push_item(sink, Delivery { tag, result }, Arc::ptr_eq);
+                        .extend(sample_start.map(|start| start.finish_sample(now, &delivery.result)));
+                    outputs.results.push_item(sink, delivery, Arc::ptr_eq);
                 }
             }
         }

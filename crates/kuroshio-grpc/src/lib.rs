@@ -77,6 +77,9 @@ pub const HEARTBEAT_INTERVAL: std::time::Duration = std::time::Duration::from_mi
 /// The response header of `/healthz` with the milliseconds that a client adds to the latency of that request.
 pub const PENALTY_HEADER: &str = "kuroshio-penalty-ms";
 
+/// With the value `true` on an `Exchange`, its replies have a `server_timing`.
+pub const TRACE_HEADER: &str = "kuroshio-trace";
+
 fn require_field<T>(field: Option<T>, name: &str) -> Result<T, InvalidRequest> {
     field.ok_or_else(|| {
         InvalidRequest::new(format!("{name} is missing or has an unknown variant")).mark_inconclusive()

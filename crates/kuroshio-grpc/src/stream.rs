@@ -139,7 +139,7 @@ impl From<OperationResult> for stream_reply::Result {
 impl v1::StreamReply {
     /// Answers the request with `tag`.
     pub fn new(tag: u64, result: OperationResult) -> Self {
-        Self { tag, result: Some(result.into()), preferred_gateway_id: None }
+        Self { tag, result: Some(result.into()), ..Self::default() }
     }
 
     /// Returns the result.

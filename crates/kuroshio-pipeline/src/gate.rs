@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use crate::commit_read::{CommitRead, PendingRead, combine_results, extract_outcome};
 use crate::database::token_fences::ShardFences;
+use crate::quorum_waits::QuorumWaits;
 
 use bytes::Bytes;
 use kuroshio_admission::{Reservation, ShareCharge, TokenCharge};
@@ -108,6 +109,7 @@ struct WaiterState {
 #[derive(Default)]
 pub(crate) struct Gate {
     pub token_fences: ShardFences,
+    pub quorum_waits: QuorumWaits,
     waiters: OrderedSlab<WaiterState>,
     arrival_count: u64,
     replies: Vec<(ReplyAddress, ShardReply)>,
@@ -203,6 +205,9 @@ impl Gate {
     }
 
     pub fn send_shard_reply(&mut self, waiter: Waiter, reply: ShardReply) {
+        if !self.quorum_waits.is_empty() {
+            self.quorum_waits.record_outcome(self.get_address(&waiter));
+        }
         let reply = match self.waiters[waiter.0].commit_read.take().map(|state| *state) {
             None => reply,
             Some(CommitRead::AwaitingResult(outcome)) => combine_results(outcome, reply),
@@ -254,15 +259,24 @@ impl Gate {
         self.hold_query(database, Query { waiter, kind, cost_bytes: 0, is_confirmed: false });
     }
 
-    pub fn poll_barrier(&mut self) -> Option<u64> {
+    pub fn poll_barrier(&mut self, now_us: u64) -> Option<u64> {
         let barrier = self.held_queries.back()?.0;
-        (barrier > std::mem::replace(&mut self.polled_barrier, barrier)).then_some(barrier)
+        let is_new = barrier > std::mem::replace(&mut self.polled_barrier, barrier);
+        if is_new && !self.quorum_waits.is_empty() {
+            for (_, _, query) in self.held_queries.iter().rev().take_while(|held| held.0 == barrier) {
+                self.quorum_waits.record_barrier_start(self.waiters[query.waiter.0].address, now_us);
+            }
+        }
+        is_new.then_some(barrier)
     }
 
     /// Returns the next query that `confirmed_barrier` releases.
-    pub fn release_query(&mut self, confirmed_barrier: u64) -> Option<(DatabaseId, Query)> {
+    pub fn release_query(&mut self, confirmed_barrier: u64, now_us: u64) -> Option<(DatabaseId, Query)> {
         let confirmed_barrier = confirmed_barrier.min(self.polled_barrier);
         let (_, database, query) = self.held_queries.pop_front_if(|held| held.0 <= confirmed_barrier)?;
+        if !self.quorum_waits.is_empty() {
+            self.quorum_waits.record_barrier_end(self.get_address(&query.waiter), now_us);
+        }
         Some((database, Query { is_confirmed: true, ..query }))
     }
 

@@ -33,6 +33,7 @@ mod metrics;
 mod overlay;
 mod pipeline;
 mod quorum_time;
+mod quorum_waits;
 mod range_set;
 mod recent_ids;
 mod record_limit;

@@ -333,12 +333,25 @@ impl Pipeline {
     /// Reports that the oldest uncommitted entry is committed in this term, which releases its outputs.
     pub fn handle_entry_committed(&mut self, now: Now) {
         self.context.now = now;
+        let proposal_us = self.proposal_times_us.pop_front().expect("a committed entry was polled");
+        let replication_us = now.monotonic_us.saturating_sub(proposal_us);
+        self.context.gate.quorum_waits.entry_wait_us = Some(replication_us);
         for id in self.context.writer.commit_entry() {
             self.update_database(id, Database::handle_batch_committed);
         }
-        let proposal_us = self.proposal_times_us.pop_front().expect("a committed entry was polled");
+        self.context.gate.quorum_waits.entry_wait_us = None;
         self.context.metrics.committed_entry_count += 1;
-        self.context.metrics.replication_us += now.monotonic_us.saturating_sub(proposal_us);
+        self.context.metrics.replication_us += replication_us;
+    }
+
+    /// Measures the time for which the request of `address` waits for a quorum, until [`Self::finish_quorum_trace`].
+    pub fn start_quorum_trace(&mut self, address: ReplyAddress) {
+        self.context.gate.quorum_waits.insert_request(address);
+    }
+
+    /// Returns that time in microseconds.
+    pub fn finish_quorum_trace(&mut self, address: ReplyAddress) -> u64 {
+        self.context.gate.quorum_waits.remove_request(address)
     }
 
     /// Reports that `entry_count` more committed entries are visible in store snapshots.
@@ -354,13 +367,13 @@ impl Pipeline {
 
     /// Returns a new barrier if replies wait for a confirmation of the leadership.
     pub fn poll_read_barrier(&mut self) -> Option<u64> {
-        self.context.gate.poll_barrier()
+        self.context.gate.poll_barrier(self.context.now.monotonic_us)
     }
 
     /// Reports that the leadership was confirmed after `barrier` was polled. It covers all lower barriers.
     pub fn handle_read_barrier_confirmed(&mut self, now: Now, barrier: u64) {
         self.context.now = now;
-        while let Some((id, query)) = self.context.gate.release_query(barrier) {
+        while let Some((id, query)) = self.context.gate.release_query(barrier, now.monotonic_us) {
             match query {
                 Query {
                     kind: QueryKind::Heads { request, spare_barrier_count: count @ 1.., .. },

@@ -440,6 +440,9 @@ pub struct ShardRequest {
     pub prefers_follower: bool,
     /// The time for which the shard may hold the request by design, which delays retransmission.
     pub wait_ms: u32,
+    /// Whether the result gets a [`crate::Trace`]. The envelope of a message carries it.
+    #[serde(skip)]
+    pub is_traced: bool,
     /// The encoded [`Operation`].
     pub operation: Bytes,
 }
@@ -463,6 +466,7 @@ impl ShardRequest {
             authentication,
             class,
             timeout_ms: u32::MAX,
+            is_traced: false,
             allows_follower,
             allows_read_server,
             prefers_follower,

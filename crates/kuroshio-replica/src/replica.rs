@@ -20,6 +20,7 @@ mod requests;
 mod snapshot_receiver;
 mod startup;
 mod status;
+mod traces;
 mod transitions;
 mod truncation;
 mod unapplied_entries;
@@ -85,6 +86,7 @@ pub struct Replica {
     install_backoff: install_backoff::InstallBackoff,
 
     requests: Requests,
+    traces: traces::Traces,
     follower_reads: FollowerReads,
     /// The term, the leader and the membership version of the last `GroupChanged`.
     reported_group: Option<(u64, Option<NodeId>, u64)>,
@@ -332,6 +334,7 @@ impl Replica {
         outputs.extend(self.context.writes.poll_append(&self.context.config.disk_budget));
         outputs.append(&mut self.context.outbox.outputs);
         if !self.context.outbox.replies.is_empty() {
+            self.attach_traces();
             outputs.push(ReplicaOutput::Replies(std::mem::take(&mut self.context.outbox.replies)));
         }
         outputs.extend(self.poll_removed());

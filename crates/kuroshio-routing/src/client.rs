@@ -10,7 +10,7 @@ use futures::TryFutureExt;
 use futures::channel::oneshot;
 use futures::future::BoxFuture;
 use kuroshio_proto::{
-    FencedRoute, NodeId, Now, Operation, OperationResult, ShardRequest, Unknown, UnknownReason, codec,
+    FencedRoute, NodeId, Now, Operation, OperationResult, ShardRequest, Trace, Unknown, UnknownReason, codec,
 };
 
 use crate::GatewayAffinity;
@@ -31,12 +31,14 @@ pub struct Delivery {
     pub tag: u64,
     /// See [`decode_result`].
     pub result: Bytes,
+    /// Where the request waited, if it `is_traced`.
+    pub trace: Option<Box<Trace>>,
 }
 
 impl Delivery {
-    /// Returns the `result` of the submission `tag`.
-    pub fn new(tag: u64, result: Bytes) -> Self {
-        Self { tag, result }
+    /// Takes the `result` of a router, which may include a trace.
+    pub fn new(tag: u64, mut result: Bytes) -> Self {
+        Self { tag, trace: Trace::detach_from(&mut result), result }
     }
 }
 
@@ -123,20 +125,22 @@ impl dyn ClusterClient {
         timeout: Duration,
     ) -> OperationResult {
         decode_result(
-            &self.fetch_delivery(route.into(), operation, timeout, CallerMemory::UNLIMITED).await.result,
+            &self
+                .fetch_delivery(ShardRequest::new(route, operation), timeout, CallerMemory::UNLIMITED)
+                .await
+                .result,
         )
     }
 
     /// Like [`Self::call_operation`], and leaves the result encoded.
     pub async fn fetch_delivery(
         &self,
-        route: FencedRoute,
-        operation: &Operation,
+        request: ShardRequest,
         timeout: Duration,
         caller_memory: CallerMemory,
     ) -> Delivery {
         let (sink, delivery) = create_oneshot_sink(caller_memory);
-        let submission = Submission { tag: 0, request: ShardRequest::new(route, operation) };
+        let submission = Submission { tag: 0, request };
         self.submit_requests(vec![submission], timeout, sink);
         delivery.await
     }

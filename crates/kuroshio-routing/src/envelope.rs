@@ -30,6 +30,8 @@ pub(crate) enum Envelope<H = Header> {
     Replica(ShardId),
     Router(H),
     Service(ServiceId),
+    /// A request that `is_traced`. From cluster version 9.
+    TracedRequest(H),
 }
 
 /// A received message, by its recipient.
@@ -50,6 +52,12 @@ pub fn decode_message(mut message: Bytes) -> Result<Message, DecodeError> {
     Ok(match envelope {
         Envelope::Replica(shard) => Message::Replica(shard, message),
         Envelope::Router(header) => Message::Router(RouterMessage(header, message)),
+        Envelope::TracedRequest(mut header) => {
+            if let Header::Request { request, .. } = &mut header {
+                request.is_traced = true;
+            }
+            Message::Router(RouterMessage(header, message))
+        }
         Envelope::Service(service) => Message::Service(service, message),
     })
 }

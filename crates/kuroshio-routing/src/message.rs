@@ -132,7 +132,11 @@ impl Header {
 
     pub fn encode_message(&self, payload: &[u8]) -> Bytes {
         let mut message = Vec::with_capacity(HEADER_CAPACITY_BYTES + payload.len());
-        codec::encode_into(&Envelope::Router(self), &mut message);
+        let is_traced = matches!(self, Self::Request { request, .. } if request.is_traced);
+        codec::encode_into(
+            &if is_traced { Envelope::TracedRequest(self) } else { Envelope::Router(self) },
+            &mut message,
+        );
         message.extend_from_slice(payload);
         message.into()
     }
@@ -245,7 +249,11 @@ impl MessageId {
     /// Returns whether the encoded `message` has this id.
     pub fn matches_message(self, message: &[u8]) -> bool {
         match codec::decode_prefix(message) {
-            Ok((Envelope::Router(Header::Request { token, .. }), _)) => self == Self::Request(token),
+            Ok((
+                Envelope::Router(Header::Request { token, .. })
+                | Envelope::TracedRequest(Header::Request { token, .. }),
+                _,
+            )) => self == Self::Request(token),
             Ok((Envelope::Router(Header::Done { token, .. } | Header::DoneWithGrant { token, .. }), _)) => {
                 self == Self::Result(token)
             }

@@ -65,11 +65,14 @@ impl Service {
     pub(crate) fn submit_limited_requests(
         &self,
         session: &Session,
-        submissions: Vec<Submission>,
+        mut submissions: Vec<Submission>,
         timeout: Duration,
         sink: Arc<dyn ResultSink>,
         caller_memory: CallerMemory,
     ) {
+        if session.is_traced() {
+            submissions.iter_mut().for_each(|submission| submission.request.is_traced = true);
+        }
         match self.verify_session(session) {
             Ok(()) => self.cluster.submit_requests(
                 submissions,

@@ -25,7 +25,7 @@ use kuroshio_grpc::{DatabaseOperation, HEARTBEAT_INTERVAL};
 use kuroshio_proto::limits::MAX_BUNDLE_BYTES;
 use kuroshio_proto::{
     ChangesRequest, FencedRoute, InvalidRequest, NodeId, Operation, OperationResult, ReadRequest,
-    ReadResponse, RequestError, Response, ShardRequest, Unknown, UnknownReason, codec,
+    ReadResponse, RequestError, Response, ShardRequest, Trace, Unknown, UnknownReason, codec,
 };
 use kuroshio_routing::{Delivery, ResultSink, Submission};
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
@@ -91,6 +91,8 @@ pub struct Reply {
     pub preferred_gateway: Option<NodeId>,
     /// For [`ReplyQueue::defer_reply`].
     pub write: Option<Box<RetainedRequest>>,
+    /// Where the request waited, if the stream is traced.
+    pub trace: Option<Box<Trace>>,
 }
 
 impl Reply {
@@ -102,6 +104,7 @@ impl Reply {
             events: Vec::new(),
             preferred_gateway: None,
             write: None,
+            trace: None,
         }
     }
 
@@ -311,6 +314,7 @@ impl<C: EncodedCall> Exchange<C> {
                         retained: retained
                             .map(|request| Box::new(RetainedRequest { request: request.clone(), deadline })),
                         is_repeated: false,
+                        trace: None,
                     });
                     dispatches.push(dispatch);
                 }
@@ -604,6 +608,7 @@ impl<C: EncodedCall> Exchange<C> {
             },
             preferred_gateway: request.preferred_gateway,
             write: request.retained,
+            trace: request.trace,
         });
         (replies.collect(), reservation)
     }

@@ -40,8 +40,9 @@ impl Service {
         let deadline = self.host.read_time() + self.request_timeout;
         let (mut timeout, mut reservation) = (self.request_timeout, None);
         loop {
-            let Delivery { result, .. } =
+            let Delivery { result, trace, .. } =
                 self.fetch_delivery(session, route, operation, timeout, |_| ()).await;
+            session.record_trace(trace);
             let (mut size_bytes, is_repeated) = (result.len(), reservation.is_some());
             if self.reserve_outcome(session, &mut reservation, size_bytes) {
                 let (catalog, encode) = (self.catalog.clone(), encode.clone());

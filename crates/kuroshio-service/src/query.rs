@@ -13,7 +13,7 @@ use kuroshio_catalog::{AuthorizedDatabase, Catalog};
 use kuroshio_proto::limits::{MAX_BUNDLE_BYTES, RESERVED_FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
 use kuroshio_proto::{
     ChangesRequest, ChangesResponse, Consistency, FencedRoute, Operation, OperationResult, ReadRequest,
-    ReadResponse, RequestError, Response, Unknown, codec,
+    ReadResponse, RequestError, Response, ShardRequest, Trace, Unknown, codec,
 };
 use kuroshio_routing::{CallerMemory, Delivery, decode_result};
 
@@ -39,12 +39,22 @@ pub struct QueryAttempts {
     pub(crate) exceeds_connection_share: bool,
     /// Whether the result of the next attempt is reserved in advance.
     is_reserved: bool,
+    is_traced: bool,
+    /// That of the latest attempt.
+    trace: Option<Box<Trace>>,
 }
 
 impl QueryAttempts {
     /// Each attempt goes to `route`, and may take `timeout`.
     pub fn new(route: FencedRoute, timeout: Duration) -> Self {
-        Self { route, timeout, exceeds_connection_share: false, is_reserved: false }
+        Self {
+            route,
+            timeout,
+            exceeds_connection_share: false,
+            is_reserved: false,
+            is_traced: false,
+            trace: None,
+        }
     }
 }
 
@@ -111,8 +121,10 @@ impl Service {
         let _charge = self.charge_decoded_read(session, database.route, &request)?;
         let mut attempts = QueryAttempts::new(database.route, self.request_timeout);
         attempts.exceeds_connection_share = session.exceeds_connection_share;
+        attempts.is_traced = session.is_traced();
         let operation = build_read_operation(&self.catalog, database, request)?;
         let result = self.run_query(&mut attempts, operation, reservation).await;
+        session.record_trace(attempts.trace);
         self.verify_session(session)?;
         match result? {
             Response::Read(response) => Ok(response),
@@ -150,8 +162,11 @@ impl Service {
                 attempts.exceeds_connection_share,
             ),
         };
-        let Delivery { result, .. } =
-            self.cluster.fetch_delivery(attempts.route, operation, attempts.timeout, caller_memory).await;
+        let request =
+            ShardRequest { is_traced: attempts.is_traced, ..ShardRequest::new(attempts.route, operation) };
+        let Delivery { result, trace, .. } =
+            self.cluster.fetch_delivery(request, attempts.timeout, caller_memory).await;
+        attempts.trace = trace;
         // A large result may wait for a thread that decodes it.
         if result.len() > SMALL_RESULT_BYTES
             && !attempts.is_reserved

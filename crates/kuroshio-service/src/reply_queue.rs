@@ -16,7 +16,9 @@ use bytes::Bytes;
 use kuroshio_admission::{MemoryPriority, PartitionCharge};
 use kuroshio_feed::{EventPage, SharedEvent};
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
-use kuroshio_proto::{ChangesResponse, NodeId, OperationResult, Response, ShardRequest, Unknown, codec};
+use kuroshio_proto::{
+    ChangesResponse, NodeId, OperationResult, Response, ShardRequest, Trace, Unknown, codec,
+};
 use kuroshio_routing::{Delivery, ResultSink, is_ok_result};
 use parking_lot::Mutex;
 
@@ -59,6 +61,8 @@ pub struct PendingRequest {
     pub retained: Option<Box<RetainedRequest>>,
     /// Whether it is a write that was repeated. `size_bytes` then covers its reply.
     pub is_repeated: bool,
+    /// Set with the result of a traced request.
+    pub trace: Option<Box<Trace>>,
 }
 
 impl PendingRequest {
@@ -360,7 +364,7 @@ impl ResultSink for ReplyQueue {
         self.update_state(|state| {
             // Small results take over the memory of their requests, with one update of the shared budget.
             let mut released_bytes = 0;
-            for Delivery { tag, mut result } in results {
+            for Delivery { tag, mut result, trace } in results {
                 if let Some(element_bytes) = parse_result_too_large(&result)
                     && state.repeat_read(tag, element_bytes)
                 {
@@ -394,7 +398,10 @@ impl ResultSink for ReplyQueue {
                 if result.len() > MAX_SHARED_RESULT_BYTES && !result.is_unique() {
                     result = Bytes::copy_from_slice(&result);
                 }
-                state.push_result(PendingRequest { size_bytes, ..request }, QueuedResult::Encoded(result));
+                state.push_result(
+                    PendingRequest { size_bytes, trace, ..request },
+                    QueuedResult::Encoded(result),
+                );
             }
             state.reservation.release_bytes(released_bytes);
         });

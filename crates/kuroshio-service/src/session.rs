@@ -5,7 +5,9 @@ use std::sync::Arc;
 use axum::http::header::AUTHORIZATION;
 use axum::http::{Extensions, HeaderMap};
 use kuroshio_catalog::{Access, Credential, Grant};
-use kuroshio_proto::{Authentication, Unknown, UnknownReason};
+use kuroshio_grpc::TRACE_HEADER;
+use kuroshio_proto::{Authentication, Trace, Unknown, UnknownReason};
+use parking_lot::Mutex;
 
 use super::Service;
 use crate::connection_slots::ConnectionSlot;
@@ -31,6 +33,27 @@ pub struct Session {
     pub can_pause_upload: bool,
     /// `None` with HTTP/1.1.
     pub(crate) window: Option<Arc<SendWindow>>,
+    /// If the client asks for traces, that of the latest result of a unary call.
+    trace: Option<Arc<Mutex<Trace>>>,
+}
+
+impl Session {
+    /// Makes the results of this session's commits and reads carry their times.
+    pub fn enable_traces_if(&mut self, is_requested: bool) {
+        if is_requested {
+            self.trace.get_or_insert_default();
+        }
+    }
+
+    pub(crate) fn is_traced(&self) -> bool {
+        self.trace.is_some()
+    }
+
+    pub(crate) fn record_trace(&self, trace: Option<Box<Trace>>) {
+        if let (Some(latest_trace), Some(trace)) = (&self.trace, trace) {
+            *latest_trace.lock() = *trace;
+        }
+    }
 }
 
 pub(crate) fn parse_bearer_token(headers: &HeaderMap) -> Option<&str> {
@@ -66,15 +89,25 @@ impl Service {
             received_us,
             exceeds_connection_share: slot.is_some_and(|slot| slot.exceeds_share()),
             window: extensions.get().cloned(),
+            trace: headers.get(TRACE_HEADER).is_some_and(|value| value == "true").then(Arc::default),
             ..session
         })
+    }
+
+    /// Returns the value of the `Server-Timing` header of a unary call, if its client asks for one.
+    pub fn format_server_timing(&self, session: &Session) -> Option<String> {
+        let trace = session.trace.as_ref()?.lock();
+        Some(trace.format_server_timing(Some(
+            self.cluster.read_clock().monotonic_us.saturating_sub(session.received_us),
+        )))
     }
 
     /// Authenticates the token of an open stream again if any token has changed, or it has expired. It is cheap otherwise.
     pub fn refresh_session(&self, session: &mut Session) -> Result<(), Unknown> {
         if !self.catalog.is_grant_current(&session.grant, session.token_revision) {
-            let (received_us, window) = (session.received_us, session.window.clone());
-            *session = Session { received_us, window, ..self.authenticate_token(&session.token)? };
+            let (received_us, window, trace) =
+                (session.received_us, session.window.clone(), session.trace.clone());
+            *session = Session { received_us, window, trace, ..self.authenticate_token(&session.token)? };
         }
         Ok(())
     }
@@ -102,6 +135,7 @@ impl Service {
             exceeds_connection_share: false,
             can_pause_upload: false,
             window: None,
+            trace: None,
         })
     }
 }

@@ -61,8 +61,7 @@ fn a_split_run_on_a_reused_dataset_is_sampled_and_summarized() {
     let cluster_flag = format!("--cluster={}/cluster/cluster.json", directory.display());
     assert!(run_program(&["status", &cluster_flag, "--wait-s=120"]).status.success());
 
-    let bench_flags =
-        "bench --cluster cluster/cluster.json --workload workload.toml --dataset shared --full-scan-mib 0";
+    let bench_flags = "bench --cluster cluster/cluster.json --workload workload.toml --dataset shared --full-scan-mib 0 --trace-percent 50";
     run_successfully(create_command(PROGRAM, directory, &format!("{bench_flags} --duration-s 1")));
     std::thread::scope(|scope| {
         for (number, region) in [(1, "east"), (2, "west")] {
@@ -90,10 +89,13 @@ fn a_split_run_on_a_reused_dataset_is_sampled_and_summarized() {
         "{summary}"
     );
     // Each row begins with a number that the emulated fsync bounds from below, on any machine.
-    for row in ["Commit: median; p99", "The floor: median; p99", "One log sync, ms"] {
+    for row in
+        ["Commit: median; p99", "The typical traced commit", "The floor: median; p99", "One log sync, ms"]
+    {
         let line = summary.lines().find(|line| line.starts_with(&format!("| {row} |"))).unwrap();
         let last_cell = line.rsplit('|').nth(1).unwrap();
-        let number: f64 = last_cell.split(';').next().unwrap().trim().replace(',', "").parse().expect(line);
+        let number: f64 =
+            last_cell.split([';', ':']).next().unwrap().trim().replace(',', "").parse().expect(line);
         assert!(number >= 8.0, "{line}");
     }
 }

@@ -7,7 +7,7 @@ use crate::plan::TransactionId;
 
 const MAX_RUN_ID_BYTES: usize = 32;
 /// The arguments that a merge would ignore.
-const RUN_ARGUMENT_NAMES: [&str; 17] = [
+const RUN_ARGUMENT_NAMES: [&str; 18] = [
     "cluster",
     "workload",
     "rate",
@@ -20,6 +20,7 @@ const RUN_ARGUMENT_NAMES: [&str; 17] = [
     "max_in_flight_mib",
     "preload_window_mib",
     "dataset",
+    "trace_percent",
     "full_scan_mib",
     "worker",
     "run_id",
@@ -72,6 +73,9 @@ pub struct BenchArguments {
     /// The largest preload that the final scan reads whole. Of a larger one, it reads the written keys and a random sample
     #[arg(long, value_name = "MIB", default_value_t = 2048)]
     pub(crate) full_scan_mib: u32,
+    /// Sends this share of the transactions through further, traced clients, and reports where their commits waited
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
+    pub(crate) trace_percent: u8,
     /// Generates the share of worker INDEX (from 1) of COUNT
     #[arg(long, value_name = "INDEX/COUNT", requires = "run_id", help_heading = "Split runs")]
     pub(crate) worker: Option<WorkerPosition>,

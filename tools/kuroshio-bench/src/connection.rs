@@ -1,6 +1,7 @@
 //! The operations that the benchmark needs from a cluster. The Rust SDK implements them, and so does the
 //! faulty in-memory cluster of the tests.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,22 +15,33 @@ use kuroshio_proto::{
 
 use crate::plan::Topology;
 
-/// The timeouts of the requests on a connection.
+/// The settings of the requests on a connection.
 #[derive(Debug, Clone, Copy)]
-pub struct Timeouts {
+pub struct ConnectionSettings {
     /// The time after which a request is sent again under the same id.
-    pub attempt: Duration,
+    pub attempt_timeout: Duration,
     /// The time after which a request's outcome is unknown.
-    pub total: Duration,
-    /// Whether a request to an overloaded database waits for all of `total`.
+    pub total_timeout: Duration,
+    /// Whether a request to an overloaded database waits for all of `total_timeout`.
     pub waits_during_overload: bool,
+    /// Whether the answers set [`SERVER_TIMING`].
+    pub is_traced: bool,
+}
+
+tokio::task_local! {
+    /// The times of the latest answer that a traced connection gave to this task.
+    pub static SERVER_TIMING: RefCell<Option<String>>;
 }
 
 /// Opens connections to a cluster.
 #[async_trait]
 pub trait Connector: Send + Sync {
     /// Connects to the gateways of `region`. The connection's tasks run on the caller's runtime.
-    async fn connect_region(&self, region: usize, timeouts: Timeouts) -> Result<Arc<dyn Connection>>;
+    async fn connect_region(
+        &self,
+        region: usize,
+        settings: ConnectionSettings,
+    ) -> Result<Arc<dyn Connection>>;
 }
 
 /// A client in one region. Every method retries until the total timeout.
@@ -66,13 +78,13 @@ impl RegionConnections {
         connector: &dyn Connector,
         topology: &Topology,
         regions: impl Iterator<Item = (usize, usize)>,
-        timeouts: Timeouts,
+        settings: ConnectionSettings,
     ) -> Result<Self> {
         let regions = regions.filter(|&(_, count)| count > 0).map(|(region, client_count)| async move {
             // Each client opens a connection to every gateway, so they start one after another.
             let mut connections = Vec::new();
             for _ in 0..client_count {
-                let connection = connector.connect_region(region, timeouts).await;
+                let connection = connector.connect_region(region, settings).await;
                 let name = &topology.region_names[region];
                 connections.push(connection.with_context(|| format!("connecting to region {name}"))?);
             }

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::arguments::{BenchArguments, WorkerPosition};
 use crate::assignment::{Assignment, WorkerSpec};
-use crate::connection::{Connection, Connector, RegionConnections, Timeouts};
+use crate::connection::{Connection, ConnectionSettings, Connector, RegionConnections};
 use crate::coordinator::Coordinator;
 use crate::history::{TickClock, get_unix_time};
 use crate::load::watch::Subscribers;
@@ -29,11 +29,12 @@ use crate::setup::{Dataset, RunDescription};
 use crate::workload::Workload;
 use crate::{setup, verify};
 
-/// The timeouts outside the measurement, where requests are large and must succeed.
-const SETUP_TIMEOUTS: Timeouts = Timeouts {
-    attempt: Duration::from_secs(10),
-    total: Duration::from_secs(180),
+/// The settings outside the measurement, where requests are large and must succeed.
+const SETUP_SETTINGS: ConnectionSettings = ConnectionSettings {
+    attempt_timeout: Duration::from_secs(10),
+    total_timeout: Duration::from_secs(180),
     waits_during_overload: true,
+    is_traced: false,
 };
 /// The time from the last worker's arrival at the barrier to the start, in which the others see that arrival.
 const START_DELAY: Duration = Duration::from_secs(2);
@@ -168,7 +169,7 @@ impl Worker {
         };
         let regions = spec.regions.iter().map(|&region| (region, 1));
         let connections =
-            RegionConnections::connect_regions(&*cluster.connector, &plan.topology, regions, SETUP_TIMEOUTS)
+            RegionConnections::connect_regions(&*cluster.connector, &plan.topology, regions, SETUP_SETTINGS)
                 .await?;
         let context = RunContext {
             clock: TickClock::new(&plan),
@@ -312,16 +313,18 @@ impl Worker {
         cluster: &Cluster,
     ) -> Result<Vec<GeneratorHandle>> {
         let attempt = Duration::from_secs_f64(self.context.plan.workload.client.timeout_ms / 1000.0);
-        let timeouts = Timeouts {
-            attempt,
-            total: attempt.max(Duration::from_secs(arguments.request_timeout_s)),
+        let settings = ConnectionSettings {
+            attempt_timeout: attempt,
+            total_timeout: attempt.max(Duration::from_secs(arguments.request_timeout_s)),
             waits_during_overload: false,
+            is_traced: false,
         };
         let shares = &self.assignment.generators;
         let max_in_flight_bytes = (u64::from(arguments.max_in_flight_mib) << 20) / shares.len() as u64;
         let limits = GeneratorLimits {
-            timeouts,
+            settings,
             max_in_flight_bytes: max_in_flight_bytes.try_into().unwrap_or(u32::MAX),
+            trace_percent: arguments.trace_percent,
         };
         let spawn_generator = |share| {
             GeneratorHandle::spawn_generator(self.context.clone(), cluster.connector.clone(), share, limits)

@@ -12,7 +12,7 @@ use kuroshio_proto::{
     Bundle, ChangesRequest, Outcome, OutcomeReply, ReadRequest, ReadResponse, RequestError, RequestId,
 };
 
-use crate::connection::{Connection, Connector, Timeouts};
+use crate::connection::{Connection, ConnectionSettings, Connector, SERVER_TIMING};
 use crate::plan::Topology;
 use crate::run::Cluster;
 use crate::server_cpu::MetricsEndpoints;
@@ -47,24 +47,33 @@ fn validate_regions(file: &ClusterFile) -> Result<()> {
 
 #[async_trait]
 impl Connector for ClusterFile {
-    async fn connect_region(&self, region: usize, timeouts: Timeouts) -> Result<Arc<dyn Connection>> {
+    async fn connect_region(
+        &self,
+        region: usize,
+        settings: ConnectionSettings,
+    ) -> Result<Arc<dyn Connection>> {
         let defaults = self.build_client_config(&self.regions[region]);
         let config = ClientConfig {
             // No workload calls `transact`.
             transaction_cache_bytes: 0,
-            attempt_timeout: timeouts.attempt,
-            total_timeout: timeouts.total,
-            overload_timeout: if timeouts.waits_during_overload {
-                timeouts.total
+            attempt_timeout: settings.attempt_timeout,
+            total_timeout: settings.total_timeout,
+            overload_timeout: if settings.waits_during_overload {
+                settings.total_timeout
             } else {
                 defaults.overload_timeout
             },
             // The generators bound the transactions in flight themselves.
             max_pending_call_count: usize::MAX,
+            handle_server_timing: settings.is_traced.then_some(store_server_timing),
             ..defaults
         };
         Ok(Arc::new(Client::connect(config).await?))
     }
+}
+
+fn store_server_timing(timing: &str) {
+    SERVER_TIMING.with(|latest_timing| latest_timing.replace(Some(timing.to_owned())));
 }
 
 fn convert_outcome(outcome: CommitOutcome) -> Result<Outcome, RequestError> {

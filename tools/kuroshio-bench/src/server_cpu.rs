@@ -1,6 +1,6 @@
 //! The CPU time of the nodes, from `process_cpu_seconds_total` in their `/metrics`.
 //!
-//! Nodes are sampled every second, so a killed node loses at most its last second. A counter that has decreased
+//! Up to 50 nodes are sampled every second, so a killed one loses at most its last second. A counter that has decreased
 //! belongs to a restarted process, and counts from zero.
 
 use std::collections::BTreeMap;
@@ -11,7 +11,8 @@ use futures::future::join_all;
 use reqwest::{Certificate, ClientBuilder};
 use tokio::time::Instant;
 
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// Hundreds of large replies per second would take a core from the generators.
+const MAX_SAMPLES_PER_S: usize = 50;
 /// A TLS connection and its first response take up to six round trips, to a node in any region.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const METRIC_NAME: &str = "process_cpu_seconds_total";
@@ -60,6 +61,7 @@ impl MetricsEndpoints {
     /// answered nor refused the connection, the sum would be too low, so the result is empty.
     pub async fn measure_cpu(self, start: Instant, end: Instant) -> Result<BTreeMap<String, f64>> {
         let client = self.build_client()?;
+        let sample_interval = Duration::from_secs(self.nodes.len().div_ceil(MAX_SAMPLES_PER_S) as u64);
         let measurements = self.nodes.iter().map(async |(name, url)| {
             let url = format!("{}/metrics", url.trim_end_matches('/'));
             let fetch_text = async || client.get(&url).bearer_auth(&self.token).send().await?.text().await;
@@ -79,7 +81,7 @@ impl MetricsEndpoints {
                 if sample_time == end {
                     return counter.previous_s.map(|_| (name.clone(), counter.total_s));
                 }
-                sample_time = end.min(Instant::now().max(sample_time + SAMPLE_INTERVAL));
+                sample_time = end.min(Instant::now().max(sample_time + sample_interval));
             }
         });
         let measurements: Option<Vec<_>> = join_all(measurements).await.into_iter().collect();

@@ -11,7 +11,8 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::{self, BoxFuture, Either, FutureExt};
 use kuroshio_proto::{
-    DatabaseId, FencedRoute, NodeId, Now, Operation, OperationResult, ShardId, Unknown, UnknownReason,
+    DatabaseId, FencedRoute, NodeId, Now, Operation, OperationResult, RequestClass, ShardId, Unknown,
+    UnknownReason,
 };
 use kuroshio_routing::{ClusterClient, ResultSink, Submission};
 use parking_lot::Mutex;
@@ -160,7 +161,21 @@ pub(crate) struct NodeClient {
 }
 
 impl ClusterClient for NodeClient {
-    fn submit_requests(&self, submissions: Vec<Submission>, timeout: Duration, sink: Arc<dyn ResultSink>) {
+    fn submit_requests(
+        &self,
+        mut submissions: Vec<Submission>,
+        timeout: Duration,
+        sink: Arc<dyn ResultSink>,
+    ) {
+        // A trace must change no result, so all checks also cover some traced requests.
+        for Submission { request, .. } in &mut submissions {
+            let is_traceable = matches!(
+                request.class,
+                RequestClass::Commit | RequestClass::Read | RequestClass::EventualRead
+            );
+            request.is_traced =
+                is_traceable && !request.route.database.is_system() && request.operation.len() % 8 == 0;
+        }
         let input = ProcessInput::Submit(Submissions { submissions, timeout, sink });
         self.handle.push_command(Command::NodeInput(self.node, input));
     }

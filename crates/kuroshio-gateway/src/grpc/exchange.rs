@@ -173,6 +173,7 @@ fn encode_replies(mut batch: ReplyBatch, is_unready: bool) -> Bytes {
     let convert_reply = |reply: Reply| {
         let can_have_effect = reply.can_have_effect();
         let mut message = v1::StreamReply::new(reply.client_tag, reply.result);
+        message.server_timing = reply.trace.map(|trace| trace.format_server_timing(None));
         let reply_bytes = message.encoded_len();
         if reply_bytes > MIN_REPLY_BYTES
             && batch_bytes + reply_bytes > batch.reservation.get_size_bytes()
@@ -213,7 +214,7 @@ fn encode_page_reply(reply: &Reply) -> PageMessage<'_> {
 fn build_reply_header(reply: &Reply) -> v1::StreamReply {
     v1::StreamReply {
         tag: reply.client_tag,
-        result: None,
         preferred_gateway_id: reply.preferred_gateway.map(|node| node.0),
+        ..Default::default()
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use kuroshio_catalog::{Access, Binding};
 use kuroshio_expression::compile_operation;
@@ -36,6 +36,12 @@ fn add_gateway_hint(service: &Service, route: FencedRoute, mut response: Respons
     response
 }
 
+/// Adds the header of `?trace=true`, also to a failure: a timeout shows where the request waited.
+fn add_server_timing(service: &Service, session: &Session, result: HttpResult) -> HttpResult {
+    let Some(timing) = service.format_server_timing(session) else { return result };
+    Ok(([("server-timing", timing)], result).into_response())
+}
+
 pub fn require_request_id(request_id: Option<RequestId>) -> Result<RequestId, InvalidRequest> {
     request_id.ok_or_else(|| {
         InvalidRequest::new("the document lacks the required field `request_id`").mark_inconclusive()
@@ -63,11 +69,12 @@ impl From<EraseRequest> for CommitRequest {
 
 pub async fn commit_bundle<Form: FromJson + Into<CommitRequest> + Send + 'static>(
     State(service): State<Arc<Service>>,
-    Authenticated(session): Authenticated,
+    Authenticated(mut session): Authenticated,
     PathParameters(name): PathParameters<String>,
-    CallParameters { incarnation }: CallParameters,
+    CallParameters { incarnation, trace }: CallParameters,
     body: Body,
 ) -> HttpResult {
+    session.enable_traces_if(trace);
     let database = service.resolve_database(&session, &name, Access::Write).await?;
     let route = database.route;
     let ParsedBody { value: form, reservation, excess_reservation } =
@@ -100,10 +107,12 @@ async fn reply_with_outcome(
         let line_bytes = text.len() + 1;
         (text, line_bytes)
     };
-    Ok(match service.fetch_encoded_outcome(session, route, &operation, format_outcome).await? {
-        (text, Some(reservation)) => reply_within_budget(text, reservation)?,
-        (text, None) => reply_with_text(text),
-    })
+    let result = match service.fetch_encoded_outcome(session, route, &operation, format_outcome).await {
+        Ok((text, Some(reservation))) => reply_within_budget(text, reservation).map_err(HttpError::from),
+        Ok((text, None)) => Ok(reply_with_text(text)),
+        Err(error) => Err(error.into()),
+    };
+    add_server_timing(service, session, result)
 }
 
 /// Names the request that a cancellation or a lookup is about.
@@ -125,11 +134,12 @@ impl FromJson for OutcomeRequest {
 
 pub async fn cancel_request(
     State(service): State<Arc<Service>>,
-    Authenticated(session): Authenticated,
+    Authenticated(mut session): Authenticated,
     PathParameters(name): PathParameters<String>,
-    CallParameters { incarnation }: CallParameters,
+    CallParameters { incarnation, trace }: CallParameters,
     body: Body,
 ) -> HttpResult {
+    session.enable_traces_if(trace);
     let database = service.resolve_database(&session, &name, Access::Write).await?;
     let route = database.route;
     let ParsedBody { value: request, reservation, .. } =
@@ -144,10 +154,11 @@ pub async fn cancel_request(
 
 pub async fn look_up_request(
     State(service): State<Arc<Service>>,
-    Authenticated(session): Authenticated,
+    Authenticated(mut session): Authenticated,
     PathParameters((name, request_id)): PathParameters<(String, String)>,
-    CallParameters { incarnation }: CallParameters,
+    CallParameters { incarnation, trace }: CallParameters,
 ) -> HttpResult {
+    session.enable_traces_if(trace);
     let binding = Binding::for_query(incarnation);
     let route = service.resolve_bound_database(&session, &name, Access::Read, binding).await?.route;
     let _charge = service.charge_database(&session, route, 0)?;
@@ -174,11 +185,12 @@ pub async fn get_incarnation(
 
 pub async fn read_entries(
     State(service): State<Arc<Service>>,
-    Authenticated(session): Authenticated,
+    Authenticated(mut session): Authenticated,
     PathParameters(name): PathParameters<String>,
-    CallParameters { incarnation }: CallParameters,
+    CallParameters { incarnation, trace }: CallParameters,
     body: Body,
 ) -> HttpResult {
+    session.enable_traces_if(trace);
     let binding = Binding::for_query(incarnation);
     let database = service.resolve_bound_database(&session, &name, Access::Read, binding).await?;
     // `read_entries` reserves the lists of the request.
@@ -198,5 +210,9 @@ pub async fn read_entries(
         let parts = insert_entries(reservation.attach_to(text), entries);
         HttpResult::Ok(reply_with_body(Body::from_stream(parts.map(Ok::<_, Infallible>))))
     });
-    reply.await.map(|response| add_gateway_hint(&service, database.route, response))
+    add_server_timing(
+        &service,
+        &session,
+        reply.await.map(|response| add_gateway_hint(&service, database.route, response)),
+    )
 }

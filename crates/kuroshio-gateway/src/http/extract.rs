@@ -47,6 +47,8 @@ fn require_uncompressed_body(headers: &HeaderMap) -> Result<(), HttpError> {
 #[serde(deny_unknown_fields)]
 pub struct CallParameters {
     pub incarnation: Option<u64>,
+    #[serde(default)]
+    pub trace: bool,
 }
 
 impl<S: Sync> FromRequestParts<S> for CallParameters {

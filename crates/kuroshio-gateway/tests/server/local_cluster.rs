@@ -134,7 +134,7 @@ impl LocalCluster {
                 let result = waiter.failure.map_or(result, encode_failure);
                 match held_results {
                     Some(held_results) if waiter.is_tenant => held_results.push((waiter, result)),
-                    _ => waiter.sink.deliver_results(vec![Delivery { tag: waiter.tag, result }]),
+                    _ => waiter.sink.deliver_results(vec![Delivery::new(waiter.tag, result)]),
                 }
             }
         }
@@ -143,7 +143,7 @@ impl LocalCluster {
 
 fn deliver_held_results(held_results: Option<Vec<(Waiter, Bytes)>>) {
     for (waiter, result) in held_results.into_iter().flatten() {
-        waiter.sink.deliver_results(vec![Delivery { tag: waiter.tag, result }]);
+        waiter.sink.deliver_results(vec![Delivery::new(waiter.tag, result)]);
     }
 }
 

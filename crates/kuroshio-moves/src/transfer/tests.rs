@@ -49,7 +49,7 @@ impl ClusterClient for StalledCluster {
             let status =
                 MoveStatus { term: 1, move_generation: 1, residence, chunk, ..MoveStatus::default() };
             let result = codec::encode::<OperationResult>(&Ok(Response::Move(Box::new(status))));
-            sink.deliver_results(vec![Delivery { tag, result }]);
+            sink.deliver_results(vec![Delivery::new(tag, result)]);
         }
     }
 

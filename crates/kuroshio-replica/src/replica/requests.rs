@@ -71,6 +71,9 @@ impl Replica {
     pub fn handle_request(&mut self, now: Now, address: ReplyAddress, request: impl Into<IncomingRequest>) {
         let request = request.into();
         self.context.update_time(now);
+        if request.is_traced {
+            self.trace_arrival(address);
+        }
         // Half of a turn is left to the queue, so that a database need not wait behind the burst of another.
         let may_bypass_queue = request.timeout_ms > 0
             && self.requests.held.is_empty()
@@ -111,6 +114,9 @@ impl Replica {
     }
 
     fn serve_request(&mut self, address: ReplyAddress, request: IncomingRequest) {
+        if request.is_traced {
+            self.trace_service(address);
+        }
         let leader = self.role.as_leader_mut().expect("only a leader serves requests");
         self.requests.turn_budget.charge_cost(estimate_cost_us(&request));
         let ShardRequest { route, timeout_ms, .. } = *request;

@@ -237,6 +237,7 @@ impl Replica {
             incoming_snapshot: None,
             install_backoff: Default::default(),
             requests: Default::default(),
+            traces: Default::default(),
             follower_reads: Default::default(),
             reported_group: None,
         };

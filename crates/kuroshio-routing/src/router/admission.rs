@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use kuroshio_proto::{
-    MIN_TRACKED_BYTES, NodeId, Now, OperationResult, ReplyAddress, ShardRequest, Shortage, Unknown,
-    UnknownReason, codec,
+    MIN_TRACKED_BYTES, NodeId, Now, OperationResult, ProtocolVersion, ReplyAddress, ShardRequest, Shortage,
+    Unknown, UnknownReason, codec,
 };
 
 use super::memory::FullShare;
@@ -24,11 +24,12 @@ impl<C> Router<C> {
         &mut self,
         now: Now,
         caller: C,
-        request: ShardRequest,
+        mut request: ShardRequest,
         timeout_us: u64,
         caller_memory: CallerMemory,
     ) {
         self.metrics.submitted_count += 1;
+        request.is_traced &= self.cluster_version >= ProtocolVersion::V9;
         let timeout_us = timeout_us + u64::from(request.wait_ms) * 1000;
         self.admit_request(
             now.monotonic_us,
@@ -133,6 +134,7 @@ impl<C> Router<C> {
             check_at_us: u64::MAX,
             outgoing: None,
             announcement: None,
+            trace: None,
         };
         self.pending.insert(token, pending);
         if self.has_queued_predecessor(token) {
@@ -208,6 +210,7 @@ impl<C> Router<C> {
             is_read_replica,
             hold_us: now_us.saturating_sub(pending.arrival_us),
         };
+        let result = pending.attach_trace(now_us, self.node.get_region(), result);
         self.deliver_result(now_us, pending.origin, &pending.request, report, result);
     }
 }

@@ -12,6 +12,7 @@ mod replies;
 mod request_queries;
 mod silence;
 mod timeouts;
+mod traces;
 mod transit;
 mod transmission;
 
@@ -33,6 +34,7 @@ use self::credits::Credits;
 pub use self::memory::SilentTotals;
 use self::memory::{MemoryCharge, PendingMemory};
 use self::request_queries::RequestQueries;
+use self::traces::PendingTrace;
 use self::transit::{Announcement, OutgoingRequest, OutgoingResults};
 use crate::attempts::{Attempts, Hop};
 use crate::leader_table::LeaderTable;
@@ -208,6 +210,8 @@ struct Pending<C> {
     check_at_us: u64,
     outgoing: Option<Box<OutgoingRequest>>,
     announcement: Option<Announcement>,
+    /// `None` unless the request `is_traced`, and has been sent.
+    trace: Option<Box<PendingTrace>>,
 }
 
 /// Routes the requests of one node. See the crate documentation.

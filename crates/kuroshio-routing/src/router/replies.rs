@@ -4,7 +4,7 @@ use bytes::Bytes;
 use kuroshio_proto::limits::UNRESERVED_RESULT_BYTES;
 use kuroshio_proto::{
     Forwarding, Grant, MIN_TRACKED_BYTES, NodeId, Now, OperationResult, RequestClass, RequestError, ShardId,
-    ShardReply, ShardRequest, Shortage, Unknown, codec,
+    ShardReply, ShardRequest, Shortage, Trace, Unknown, codec,
 };
 
 use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target};
@@ -77,8 +77,9 @@ impl<C> Router<C> {
         sender: NodeId,
         token: u64,
         report: Option<RelayReport>,
-        result: Bytes,
+        mut result: Bytes,
     ) {
+        let trace = Trace::detach_from(&mut result);
         if sender != self.node {
             self.handle_acknowledgment(now_us, sender, token);
         }
@@ -120,6 +121,7 @@ impl<C> Router<C> {
             self.record_recovered_request(now_us, token, sender, report.hold_us);
         }
         let pending = self.pending.get_mut(&token).expect("found above");
+        pending.trace_result(trace);
         if decode_refusal(&result).is_some() {
             pending.attempts.settle_transmission(sender);
         }

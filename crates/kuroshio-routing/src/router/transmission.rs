@@ -121,6 +121,7 @@ impl<C> Router<C> {
             .map(|timeout_us| timeout_us + self.get_barrier_rtt_us(route));
         let state = &self.shards[&shard];
         let pending = self.pending.get_mut(&token).expect("found above");
+        pending.trace_transmission(now_us);
         pending.read_server = read_timeout_us.map(|_| hop.get_node());
         let read_timeout_us = read_timeout_us.filter(|_| matches!(hop, Hop::Replica(_)));
         let is_follower_poll = pending.request.class == RequestClass::Feed

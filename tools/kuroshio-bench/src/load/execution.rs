@@ -1,5 +1,6 @@
 //! The execution of one transaction: its attempts, each a read and a bundle, and its duplicates.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::feed_delay::{SAMPLE_INTERVAL, get_one_way_us};
 use super::schedule::Arrival;
 use super::{Generator, UnknownBundle};
-use crate::connection::Connection;
+use crate::connection::{Connection, SERVER_TIMING};
 use crate::history::{Record, RecordKind};
 use crate::plan::{Target, Transaction, TransactionId};
 use crate::report::statistics::{RequestKind, Sample};
@@ -63,13 +64,16 @@ impl Generator {
         arrival: Arrival,
         _permit: OwnedSemaphorePermit,
     ) {
+        let hash = xxh3_64(&arrival.id.0.to_le_bytes());
+        let connections = if hash % 100 < self.trace_percent.into() {
+            &self.traced_connections
+        } else {
+            &self.context.connections
+        };
         let mut execution = Execution {
             generator: &self,
             target: arrival.target,
-            connection: &**self
-                .context
-                .connections
-                .select_connection(arrival.target.client_region, xxh3_64(&arrival.id.0.to_le_bytes())),
+            connection: &**connections.select_connection(arrival.target.client_region, hash / 100),
             sample: self.describe_sample(&arrival),
             id: arrival.id,
             ready_time: self.start + arrival.offset,
@@ -248,6 +252,9 @@ impl<'a> Execution<'a> {
     fn record_answer(&mut self, kind: RequestKind, record: Record, now: Instant) {
         let mut observations = self.generator.observations.lock();
         observations.statistics.record_latency(&self.sample, kind, now - self.ready_time);
+        if let (Some(timing), RequestKind::Commit) = (SERVER_TIMING.with(RefCell::take), kind) {
+            observations.statistics.record_trace(&self.sample, now - self.ready_time, &timing);
+        }
         if record.kind == RecordKind::Committed {
             observations.statistics.record_commit(self.sample.tenant, now - self.generator.start);
             let RunContext { plan, clock, .. } = &self.generator.context;

@@ -19,7 +19,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use self::feed_delay::TimedSequence;
 use crate::assignment::GeneratorShare;
-use crate::connection::{Connector, RegionConnections, Timeouts};
+use crate::connection::{ConnectionSettings, Connector, RegionConnections, SERVER_TIMING};
 use crate::history::History;
 use crate::plan::{DatabaseIndex, Plan, TransactionId};
 use crate::report::statistics::Statistics;
@@ -78,14 +78,18 @@ impl Observations {
 /// The limits of one generator.
 #[derive(Debug, Clone, Copy)]
 pub struct GeneratorLimits {
-    pub timeouts: Timeouts,
+    pub settings: ConnectionSettings,
     pub max_in_flight_bytes: u32,
+    pub trace_percent: u8,
 }
 
 /// The state that the transactions of one generator share.
 struct Generator {
     /// Holds this generator's own connections.
     context: RunContext,
+    /// They send `trace_percent` of the transactions.
+    traced_connections: RegionConnections,
+    trace_percent: u8,
     /// The start of the warm-up.
     start: Instant,
     observations: Arc<Mutex<Observations>>,
@@ -117,14 +121,30 @@ impl GeneratorHandle {
         // A failed send on any of the channels means that the run has already ended with an error.
         let generate = async move {
             let regions = share.client_counts.iter().copied().enumerate();
-            let topology = &context.plan.topology;
-            match RegionConnections::connect_regions(&*connector, topology, regions, limits.timeouts).await {
-                Ok(connections) => context.connections = Arc::new(connections),
+            let traced_regions = regions
+                .clone()
+                .map(|(region, count)| (region, count.min(limits.trace_percent.min(1).into())));
+            let (topology, traced_settings) =
+                (&context.plan.topology, ConnectionSettings { is_traced: true, ..limits.settings });
+            let connections = tokio::try_join!(
+                RegionConnections::connect_regions(&*connector, topology, regions, limits.settings),
+                RegionConnections::connect_regions(&*connector, topology, traced_regions, traced_settings),
+            );
+            let (connections, traced_connections) = match connections {
+                Ok(connections) => connections,
                 Err(error) => return drop(connected_sender.send(Err(error))),
-            }
+            };
+            context.connections = Arc::new(connections);
             let _ = connected_sender.send(Ok(()));
             let Ok(start) = start_receiver.await else { return };
-            Arc::new(Generator { context, start, observations }).generate_load(share, limits).await;
+            let generator = Generator {
+                context,
+                traced_connections,
+                trace_percent: limits.trace_percent,
+                start,
+                observations,
+            };
+            Arc::new(generator).generate_load(share, limits).await;
             let _ = finish_sender.send(());
         };
         // As a task, the arrival loop waits behind the transactions that it has started. The future of
@@ -190,8 +210,10 @@ impl Generator {
         let mut observations = self.observations.lock();
         observations.statistics.record_arrival(&sample);
         match in_flight_bytes.clone().try_acquire_many_owned(size_bytes) {
-            Ok(permit) if elapsed < arrival.offset + limits.timeouts.total => {
-                tokio::spawn(self.clone().execute_transaction(arrival, permit));
+            Ok(permit) if elapsed < arrival.offset + limits.settings.total_timeout => {
+                tokio::spawn(
+                    SERVER_TIMING.scope(None.into(), self.clone().execute_transaction(arrival, permit)),
+                );
             }
             _ => {
                 observations.statistics.record_unknown(

@@ -5,6 +5,7 @@ mod phases;
 pub mod results;
 pub mod statistics;
 mod table;
+mod traces;
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::Percentiles;
 use super::latency::Latencies;
 use super::results::RunResults;
+use super::traces::TraceReport;
 
 /// The transactions of one phase, tenant and home region, or a sum of those.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -53,14 +54,16 @@ pub struct PhaseReport {
     pub duration_s: f64,
     /// Those that had transactions.
     pub rows: Vec<PhaseRow>,
+    /// `None` if no commit was traced.
+    pub traces: Option<TraceReport>,
 }
 
 pub fn build_phase_reports(results: &RunResults) -> Vec<PhaseReport> {
     let RunResults { statistics, tenant_names, region_names, .. } = results;
     let ends = statistics.phase_starts.iter().skip(1).chain([&statistics.duration]);
     let cells_by_phase = statistics.cells.chunks(tenant_names.len() * region_names.len());
-    let reports =
-        statistics.phase_starts.iter().zip(ends).zip(cells_by_phase).map(|((start, end), cells)| {
+    let reports = statistics.phase_starts.iter().zip(ends).zip(cells_by_phase).zip(&statistics.traces).map(
+        |(((start, end), cells), traces)| {
             let mut sums: BTreeMap<_, CellStatistics> = BTreeMap::new();
             for (index, cell) in
                 cells.iter().enumerate().filter(|(_, cell)| cell.offered_count + cell.completed_count > 0)
@@ -80,7 +83,13 @@ pub fn build_phase_reports(results: &RunResults) -> Vec<PhaseReport> {
                 read_excess_ms: Percentiles::new(&sum.read_excess),
                 unknown_counts: sum.unknown_counts,
             });
-            PhaseReport { start_s: start.as_secs_f64(), duration_s, rows: rows.collect() }
-        });
+            PhaseReport {
+                start_s: start.as_secs_f64(),
+                duration_s,
+                rows: rows.collect(),
+                traces: traces.build_report(),
+            }
+        },
+    );
     reports.collect()
 }

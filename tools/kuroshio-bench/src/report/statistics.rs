@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::latency::Latencies;
 use super::phases::CellStatistics;
+use super::traces::TraceStatistics;
 use crate::plan::Plan;
 
 /// The two requests of a transaction.
@@ -66,6 +67,8 @@ pub struct Statistics {
     region_count: usize,
     /// By phase, then tenant, then home region.
     pub cells: Vec<CellStatistics>,
+    /// By phase.
+    pub traces: Vec<TraceStatistics>,
     /// The time from a transaction's scheduled time to its first request: the generator's share of the latency.
     pub send_delay: Latencies,
     /// The time from a commit to a remote subscriber, minus half of the round trip.
@@ -99,13 +102,26 @@ impl Statistics {
         let region_count = plan.get_region_count();
         let cells = vec![CellStatistics::default(); phase_starts.len() * tenants.len() * region_count];
         let warmup = Duration::from_secs_f64(workload.warmup_s);
-        Self { warmup, duration, tenants, phase_starts, region_count, cells, ..Default::default() }
+        let traces = vec![TraceStatistics::default(); phase_starts.len()];
+        Self { warmup, duration, tenants, phase_starts, region_count, cells, traces, ..Default::default() }
+    }
+
+    fn find_phase(&self, offset: Duration) -> Option<usize> {
+        let time = self.get_measured_time(offset)?;
+        Some(self.phase_starts.partition_point(|&start| start <= time) - 1)
+    }
+
+    /// Records where a commit with `latency` waited.
+    pub fn record_trace(&mut self, sample: &Sample, latency: Duration, server_timing: &str) {
+        if let Some(phase) = self.find_phase(sample.scheduled_offset) {
+            let rtt_ms = sample.remote_rtt_us.unwrap_or(0) as f64 / 1000.0;
+            self.traces[phase].record_commit(latency.as_secs_f64() * 1000.0, rtt_ms, server_timing);
+        }
     }
 
     /// Returns the cell of `sample` in the phase of `offset`, unless that is outside the measurement.
     fn select_cell(&mut self, sample: &Sample, offset: Duration) -> Option<&mut CellStatistics> {
-        let time = self.get_measured_time(offset)?;
-        let phase = self.phase_starts.partition_point(|&start| start <= time) - 1;
+        let phase = self.find_phase(offset)?;
         Some(
             &mut self.cells
                 [(phase * self.tenants.len() + sample.tenant) * self.region_count + sample.home_region],
@@ -214,6 +230,7 @@ impl Statistics {
     pub fn merge_from(&mut self, other: Self) {
         self.tenants.iter_mut().zip(&other.tenants).for_each(|(tenant, other)| tenant.merge_from(other));
         self.cells.iter_mut().zip(&other.cells).for_each(|(cell, other)| cell.merge_from(other));
+        self.traces.iter_mut().zip(&other.traces).for_each(|(traces, other)| traces.merge_from(other));
         self.send_delay.merge_from(&other.send_delay);
         self.remote_feed_excess.merge_from(&other.remote_feed_excess);
         self.unknown_delay.merge_from(&other.unknown_delay);

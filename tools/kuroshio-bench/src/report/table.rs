@@ -127,6 +127,19 @@ impl Report {
         if self.phases.len() > 1 || self.total.unknown_count > 0 {
             writeln!(formatter, "{}\n", self.build_phase_table().trim_fmt())?;
         }
+        for (phase, traces) in self.phases.iter().filter_map(|phase| Some((phase, phase.traces.as_ref()?))) {
+            let parts = traces
+                .slowest_ms
+                .iter()
+                .sorted_by(|left, right| right.1.total_cmp(left.1))
+                .take_while(|(_, part_ms)| **part_ms >= 0.05);
+            let parts = parts.map(|(name, part_ms)| format!("{name} {part_ms:.1}")).join(", ");
+            writeln!(
+                formatter,
+                "From {} s, the slowest 1% of {} traced commits, in ms above the RTT: {parts}",
+                phase.start_s, traces.count
+            )?;
+        }
         for (name, span) in self.stages.iter().filter(|(_, span)| span.written_bytes > 0) {
             let duration_s = (span.end_time_ms - span.start_time_ms).max(1) as f64 / 1000.0;
             let [size, rate] =

@@ -11,7 +11,7 @@ use kuroshio_proto::*;
 use parking_lot::Mutex;
 
 use super::database::{MemoryDatabase, TERM};
-use crate::connection::{Connection, Connector, Timeouts};
+use crate::connection::{Connection, ConnectionSettings, Connector};
 
 /// The commit of each database, counted from 1, that a one-time fault affects.
 const FAULTY_COMMIT_NUMBER: u64 = 40;
@@ -171,7 +171,11 @@ impl MemoryCluster {
 
 #[async_trait]
 impl Connector for MemoryCluster {
-    async fn connect_region(&self, _region: usize, _timeouts: Timeouts) -> Result<Arc<dyn Connection>> {
+    async fn connect_region(
+        &self,
+        _region: usize,
+        _settings: ConnectionSettings,
+    ) -> Result<Arc<dyn Connection>> {
         Ok(Arc::new(self.clone()))
     }
 }

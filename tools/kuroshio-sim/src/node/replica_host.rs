@@ -7,7 +7,7 @@ use kuroshio_core::{ShardHandle, ShardInput, ShardLoop};
 use kuroshio_pipeline::PipelineMetrics;
 use kuroshio_proto::{DatabaseId, Now, ReplyAddress, ShardReply};
 use kuroshio_replica::{MessagePriority, MissingEvidence, ReplicaOutput, ReplicaStatus, Role};
-use kuroshio_routing::decode_result;
+use kuroshio_routing::{Delivery, decode_result};
 use kuroshio_storage::StateStore;
 use rand::Rng;
 
@@ -179,7 +179,10 @@ impl ReplicaHost {
             for (address, reply) in replies {
                 if let ShardReply::Done(result) | ShardReply::DoneInPlace { result, .. } = reply {
                     // A duplicated request has one address and several replies, so the database stays recorded.
-                    let (database, result) = (self.request_databases[address], decode_result(result));
+                    let (database, result) = (
+                        self.request_databases[address],
+                        decode_result(&Delivery::new(0, result.clone()).result),
+                    );
                     audit.check_visibility(database, &result);
                     environment.coverage.record_result(&result);
                 }
