@@ -212,6 +212,24 @@ fn keys_and_ranges_of_a_request_share_their_rounds() {
 }
 
 #[test]
+fn short_ranges_fetch_short_pages_in_every_round() {
+    let mut host = start_cold_host(5000);
+    // The largest row decides how many pages a round requests.
+    host.execute_mutations(vec![build_set(key!["large"], limits::MAX_VALUE_BYTES, None)]).unwrap();
+    let ranges = (0..40).map(|index| {
+        build_scan(KeyRange { start: key!["queue", index * 100], end: key!["queue", 5000] }, 20, false)
+    });
+    host.partitions.scanned_record_count = 0;
+    let (response, round_count) = count_rounds(
+        &mut host,
+        Operation::Read(ReadRequest { ranges: ranges.collect(), ..ReadRequest::default() }),
+    );
+    let record_count = host.partitions.scanned_record_count;
+    assert!(response.get_read().unwrap().count_entries() == 800 && round_count > 10);
+    assert!(record_count < 1200, "record_count is {record_count}");
+}
+
+#[test]
 fn burst_of_cold_requests_takes_slices_and_no_job_each() {
     let mut host = start_cold_host(2000);
     host.run_until_idle();

@@ -13,7 +13,7 @@ use crate::format::layout::Section;
 
 /// The rows that a scan requests beyond those that it expects to need.
 const SPARE_ROW_COUNT: usize = 2;
-/// The records that a scan of unknown length first requests. Later rounds request four times as many each.
+/// The records that a scan of unknown length first requests. Each further page is four times as long.
 const MIN_PAGE_LENGTH: usize = 64;
 /// The records that one fetch requests in all its ranges.
 const MAX_PAGE_LENGTH: usize = 4096;
@@ -46,8 +46,6 @@ struct Retained<T> {
 pub(super) struct FetchedBase {
     /// The live rows that the running scan needs, if that is known.
     pub expected_row_count: Option<usize>,
-    /// The earlier rounds that have fetched ranges.
-    range_round_count: u32,
     /// `None` for a key that is requested.
     values: HashMap<Key, Option<Retained<Option<Bytes>>>>,
     pages: Vec<Retained<Arc<Page>>>,
@@ -85,12 +83,15 @@ impl FetchedBase {
     }
 
     pub fn request_range(&mut self, range: KeyRange, direction: Direction, partition_index: usize) {
-        let default_limit = MIN_PAGE_LENGTH.saturating_mul(4_usize.saturating_pow(self.range_round_count));
-        // A further round shows that markers, deadlines or the page's size have made the expectation too small.
-        let limit = match self.expected_row_count {
-            Some(row_count) if self.range_round_count == 0 => row_count + SPARE_ROW_COUNT,
-            row_count => row_count.unwrap_or(0).max(default_limit / 4).max(MIN_PAGE_LENGTH),
+        let is_predecessor = |page: &&Retained<Arc<Page>>| match direction {
+            Direction::Forward => page.content.range.end == range.start,
+            Direction::Reverse => page.content.range.start == range.end,
         };
+        let limit = self.expected_row_count.map_or(MIN_PAGE_LENGTH, |row_count| row_count + SPARE_ROW_COUNT);
+        // A scan that has passed a whole page is longer than expected, or meets markers and deadlines.
+        let passed_count = self.pages.iter().find(is_predecessor).map(|page| page.content.records.len());
+        let limit =
+            passed_count.map_or(limit, |record_count| limit.max(MIN_PAGE_LENGTH).max(4 * record_count));
         let limit = limit.min(MAX_PAGE_LENGTH);
         let read = RangeRead {
             range,
@@ -129,7 +130,6 @@ impl FetchedBase {
                 if has_space { (read.limit as usize * record_bytes).min(READ_PAGE_BYTES) } else { 0 };
             has_space
         });
-        self.range_round_count += u32::from(!ranges.is_empty());
 
         let mut fetches: Vec<BaseFetch> = Vec::new();
         let select_fetch =
