@@ -4,6 +4,7 @@
 //! 64-bit [`TransactionId`]. The history therefore stores only that id, and the verifier, in any process,
 //! derives the bundle again.
 
+mod bid;
 mod layout;
 mod popularity;
 mod preload;
@@ -19,6 +20,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub use bid::{LOT_PRICE_UNIT, MAX_BID_KEY_COUNT, MAX_LOT_PRICE, derive_lot_key};
 pub use layout::KeyLayout;
 pub use transaction::{Transaction, TransactionId, ValueId};
 pub use written_keys::WrittenKeys;

@@ -12,6 +12,7 @@ use rand::rngs::SmallRng;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::bid::{build_bid_mutation, build_bid_scope, derive_lot_key};
 use super::{DatabaseIndex, Popularity, RandomStream, TenantPlan, derive_random};
 use crate::keys::{BOARD_PREFIX, KeyCode, KeySpace};
 use crate::workload::{CheckStep, CounterFunction, MutationStep, Program, ReadStep, Slot};
@@ -260,6 +261,9 @@ impl Transaction<'_> {
                 MutationStep::Claim { count, lease_ms } => {
                     Mutation::Claim { prefix: get_queue_prefix(), count, min_count: count, lease_ms }
                 }
+                MutationStep::Bid { part, lot, bidder } => {
+                    build_bid_mutation(part, derive_lot_key(self.get_key(lot)), self.get_key(bidder))
+                }
                 MutationStep::Push => {
                     Mutation::Push { prefix: get_queue_prefix(), value: derive_value(), expiry: None }
                 }
@@ -268,6 +272,12 @@ impl Transaction<'_> {
                 }
             }
         });
-        Bundle { checks: checks.collect(), mutations: mutations.collect() }
+        let bundle = Bundle { checks: checks.collect(), mutations: mutations.collect() };
+        match self.program.mutations.first() {
+            Some(&MutationStep::Bid { lot, bidder, .. }) => {
+                bundle.attach_scope(build_bid_scope(derive_lot_key(self.get_key(lot)), self.get_key(bidder)))
+            }
+            _ => bundle,
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use itertools::Itertools;
 
-use super::Transaction;
+use super::{Transaction, derive_lot_key};
 use crate::keys::KeyCode;
 use crate::workload::MutationStep;
 
@@ -30,6 +30,9 @@ impl WrittenKeys {
                 }
                 DeleteRange { start, count } | Purge { start, count } => {
                     self.ranges.push(transaction.get_key_range(start, count))
+                }
+                Bid { lot, bidder, .. } => {
+                    self.keys.extend([derive_lot_key(transaction.get_key(lot)), transaction.get_key(bidder)])
                 }
                 Score { .. } | Push | Pop { .. } | Claim { .. } => {}
             }

@@ -18,8 +18,11 @@ use super::board::Board;
 use super::board_rows::{BoardRows, Move};
 use super::ttl_delays::TtlDelays;
 use crate::keys::{KEY_SPACES, KeyCode, KeySpace};
-use crate::plan::{DatabaseIndex, TenantPlan, Transaction, TransactionId, ValueId};
-use crate::workload::{CheckStep, CounterFunction, MutationStep};
+use crate::plan::{
+    DatabaseIndex, LOT_PRICE_UNIT, MAX_LOT_PRICE, TenantPlan, Transaction, TransactionId, ValueId,
+    derive_lot_key,
+};
+use crate::workload::{BidPart, CheckStep, CounterFunction, MutationStep};
 
 /// The deadline that a key gets when it is purged.
 const PURGED_DEADLINE: Option<Deadline> = Some(Deadline { earliest_ms: 0, sequence: 0 });
@@ -368,19 +371,14 @@ impl<'plan> Model<'plan> {
             }
             MutationStep::Counter { slot, function, ttl_ms, .. } => {
                 let (key, operand) = (transaction.get_key(slot), transaction.get_operand(index));
-                let stored = self.get_live_value(key, stamp.time_ms);
-                let counter = match (stored.map(StoredValue::get_counter), function) {
-                    (None, _) => operand,
-                    (Some(old), CounterFunction::Add) => {
-                        old.checked_add(operand).ok_or(RejectionReason::Overflow)?
-                    }
-                    (Some(old), CounterFunction::Min) => old.min(operand),
-                    (Some(old), CounterFunction::Max) => old.max(operand),
-                };
-                let deadline = stored.map_or(get_deadline(ttl_ms), |stored| stored.deadline);
-                self.write_key(key, ValueId::Counter(counter), deadline, stamp);
-                MutationResult::Value(Value::Int(counter))
+                self.update_counter(key, function, operand, get_deadline(ttl_ms), stamp)?
             }
+            MutationStep::Bid { part, lot, bidder } => self.apply_bid(
+                part,
+                derive_lot_key(transaction.get_key(lot)),
+                transaction.get_key(bidder),
+                stamp,
+            )?,
             MutationStep::DeleteRange { start, count } => {
                 let keys = Vec::from_iter(
                     self.list_live_keys(transaction.get_key_range(start, count), stamp.time_ms),
@@ -426,6 +424,55 @@ impl<'plan> Model<'plan> {
                 MutationResult::Entries(self.pop_entries(count as usize, stamp.time_ms, result_bytes)?)
             }
         })
+    }
+
+    /// `deadline` applies if the counter is absent.
+    fn update_counter(
+        &mut self,
+        key: KeyCode,
+        function: CounterFunction,
+        operand: i64,
+        deadline: Option<Deadline>,
+        stamp: Stamp,
+    ) -> Result<MutationResult, RejectionReason> {
+        let stored = self.get_live_value(key, stamp.time_ms);
+        let counter = match (stored.map(StoredValue::get_counter), function) {
+            (None, _) => operand,
+            (Some(old), CounterFunction::Add) => old.checked_add(operand).ok_or(RejectionReason::Overflow)?,
+            (Some(old), CounterFunction::Min) => old.min(operand),
+            (Some(old), CounterFunction::Max) => old.max(operand),
+        };
+        let deadline = stored.map_or(deadline, |stored| stored.deadline);
+        self.write_key(key, ValueId::Counter(counter), deadline, stamp);
+        Ok(MutationResult::Value(Value::Int(counter)))
+    }
+
+    fn apply_bid(
+        &mut self,
+        part: BidPart,
+        lot: KeyCode,
+        bidder: KeyCode,
+        stamp: Stamp,
+    ) -> Result<MutationResult, RejectionReason> {
+        let previous_bid = self.get_live_value(lot, stamp.time_ms).map(StoredValue::get_counter);
+        let price = previous_bid.unwrap_or(0) / LOT_PRICE_UNIT % MAX_LOT_PRICE + 1;
+        match (part, previous_bid) {
+            (BidPart::Refund, None) => Ok(MutationResult::Skipped),
+            (BidPart::Refund, Some(bid)) => {
+                let key = KeyCode::from_index(KeySpace::Counters, (bid % LOT_PRICE_UNIT) as u32);
+                self.update_counter(key, CounterFunction::Add, bid / LOT_PRICE_UNIT, None, stamp)
+            }
+            (BidPart::Charge, _) => self.update_counter(bidder, CounterFunction::Add, -price, None, stamp),
+            (BidPart::Record, _) => {
+                self.write_key(
+                    lot,
+                    ValueId::Counter(price * LOT_PRICE_UNIT + i64::from(bidder.get_index())),
+                    None,
+                    stamp,
+                );
+                Ok(MutationResult::Empty)
+            }
+        }
     }
 
     fn purge_range(&mut self, range: Range<KeyCode>, stamp: Stamp) {

@@ -14,9 +14,9 @@ use kuroshio_proto::limits::MAX_VALUE_BYTES;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
-pub use program::{CheckStep, CounterFunction, MutationStep, Program, ReadStep, Slot};
+pub use program::{BidPart, CheckStep, CounterFunction, MutationStep, Program, ReadStep, Slot};
 
-use crate::plan::TransactionId;
+use crate::plan::{MAX_BID_KEY_COUNT, TransactionId};
 
 const MAX_DATABASE_COUNT: u32 = 10_000_000;
 const MAX_CLIENT_COUNT: u32 = 10_000;
@@ -258,6 +258,10 @@ impl Tenant {
     fn validate_transaction(&self, transaction: &TransactionType) -> Result<()> {
         validate_range("weight", transaction.weight, 0.0..=MAX_WEIGHT)?;
         validate_range("max_attempts", transaction.max_attempts, 1..=TransactionId::MAX_ATTEMPT_COUNT)?;
-        Program::parse_operations(transaction)?.validate_limits(self.value_bytes[1])
+        let program = Program::parse_operations(transaction)?;
+        if let Some(MutationStep::Bid { .. }) = program.mutations.first() {
+            validate_range("key_count", self.key_count, 1..=MAX_BID_KEY_COUNT)?;
+        }
+        program.validate_limits(self.value_bytes[1])
     }
 }

@@ -64,6 +64,15 @@ pub enum MutationStep {
     Push,
     Pop { count: u32 },
     Claim { count: u32, lease_ms: u64 },
+    Bid { part: BidPart, lot: Slot, bidder: Slot },
+}
+
+/// One of the three mutations of a bid, in their order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum BidPart {
+    Refund,
+    Charge,
+    Record,
 }
 
 /// The read and the bundle of a transaction type.
@@ -222,6 +231,12 @@ impl Parser {
         let words: Vec<_> = text.split_whitespace().collect();
         if let Some(check) = self.parse_check(&words)? {
             self.program.checks.push(check);
+        } else if let ["bid", lot, bidder] = words[..] {
+            // Its expressions do not see earlier mutations, whereas the verifier's model would.
+            ensure!(self.program.mutations.is_empty(), "a mutation precedes `bid`, expected none");
+            let (lot, bidder) = (self.parse_slot(lot, VALUE_KEY)?, self.parse_slot(bidder, COUNTER_KEY)?);
+            let parts = [BidPart::Refund, BidPart::Charge, BidPart::Record];
+            self.program.mutations.extend(parts.map(|part| MutationStep::Bid { part, lot, bidder }));
         } else {
             let mutation = self.parse_mutation(&words)?;
             self.program.mutations.push(mutation);
@@ -295,7 +310,7 @@ impl Parser {
             _ => bail!(
                 "expected `check KEY`, `check_absent KEY`, `require c0 >= N`, `require c0 <= N`, \
                  `set v0 [ttl=MS]`, `delete KEY [N]`, `purge KEY N`, `add|min|max c0 N|LO..HI [ttl=MS]`, \
-                 `patch v0`, `score KEY set|max|min|add N|LO..HI`, `push q`, `pop q N` or `claim q N MS`"
+                 `patch v0`, `bid v0 c0`, `score KEY set|max|min|add N|LO..HI`, `push q`, `pop q N` or `claim q N MS`"
             ),
         })
     }
