@@ -113,6 +113,9 @@ class LoggedProcess:
                 sys.exit(f"{self.log_path.stem} ended with exit code {exit_code}:\n{self.log_path.read_text()[-1000:]}")
             time.sleep(0.05)
 
+    def wait_for_success(self) -> None:
+        self.wait_until(lambda: self.process.poll() == 0)
+
     def wait_for_time(self, monotonic_time_s: float) -> None:
         self.wait_until(lambda: time.monotonic() >= monotonic_time_s)
 

@@ -20,7 +20,7 @@ import threading
 import time
 import tomllib
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -160,7 +160,7 @@ def run_scenario(programs: str, name: str, arguments: argparse.Namespace, label:
         with start_load(cluster, name, arguments) as bench, ThreadPoolExecutor(len(cluster.nodes) + 1) as pool:
             bench.wait_for_warmup()
             sampler = NodeSampler(cluster)
-            tasks = [pool.submit(sampler.sample_node, node) for node in cluster.nodes]
+            tasks: list[Future[object]] = [pool.submit(sampler.sample_node, node) for node in cluster.nodes]
             tasks.append(pool.submit(scenario.inject_fault, sampler))
             try:
                 report = bench.wait_for_report()

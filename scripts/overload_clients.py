@@ -17,7 +17,7 @@ from dev_cluster import DevCluster, Json, LoggedProcess, run_process
 
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 GENERATOR_PATH = ROOT_DIRECTORY / "sdk/typescript/bench/generate-overload.mjs"
-COMMANDS = {
+COMMANDS: dict[str, list[object]] = {
     "typescript": ["node"],
     "http": ["node"],
     "deno": [ROOT_DIRECTORY / ".test-tools/node_modules/.bin/deno", "run", "--allow-all", "--unstable-kv", "--no-lock"],
@@ -73,7 +73,7 @@ class ScriptLoad:
         """Returns the fields of the benchmark's report that measure-overload.py reads."""
         outputs = []
         for generator in self.generators:
-            generator.wait_until(lambda process=generator.process: process.poll() == 0)
+            generator.wait_for_success()
             outputs.append(json.loads(generator.log_path.read_text().splitlines()[-1]))
         tenants = {}
         for tenant, results in zip(self.workload["tenant"], zip(*outputs)):
@@ -82,7 +82,7 @@ class ScriptLoad:
                 "unknown_count": sum(result["unansweredCount"] for result in results),
                 "remote_commit_excess_ms": {"count": len(excesses_ms), "answered_p99": compute_p99(excesses_ms)},
             }
-        results = list(itertools.chain(*outputs))
+        results = tuple(itertools.chain(*outputs))
         return {
             "tenants": tenants,
             "completed_per_s": sum(result["completedCount"] for result in results) / self.workload["duration_s"],

@@ -36,7 +36,7 @@ def run_cluster(program: str, directory: Path, accepts_data_loss: bool = False) 
         cluster_path.rename(previous_path)
     with run_process([program, "dev", "--data-dir", directory, *FLAGS], directory / "dev.log") as dev:
         while accepts_data_loss and not cluster_path.exists():
-            command = [program, "force-recovery", "--accept-data-loss", "--cluster", previous_path]
+            command = [program, "force-recovery", "--accept-data-loss", "--cluster", str(previous_path)]
             subprocess.run(command, check=False, capture_output=True)
         dev.wait_until(cluster_path.exists)
         cluster = DevCluster(program, directory, cluster_path)
