@@ -253,6 +253,14 @@ impl Backlog {
     }
 }
 
+#[cfg(test)]
+impl Backlog {
+    /// Returns whether no window or queue has a call.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.client_window.in_flight_count == 0 && self.flows.iter().all(|(_, flow)| flow.is_idle())
+    }
+}
+
 impl Permit {
     pub(crate) fn get_flow_index(&self) -> usize {
         self.flow_index

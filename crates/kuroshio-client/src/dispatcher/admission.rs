@@ -33,6 +33,8 @@ impl Dispatcher {
             let timer_ms = now_ms + call.attempt_timeout_ms;
             set_timer(&mut self.timers, tag, &mut call, timer_ms);
             self.calls.insert(tag, call);
+            // Threads read the clock before they take the lock, so a flow that was stalled may not be so at `now_ms`.
+            self.serve_backlog(now_ms);
         }
         Ok(())
     }

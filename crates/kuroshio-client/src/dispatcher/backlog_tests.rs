@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::task::{Poll, Waker};
 
 use kuroshio_grpc::v1::ReplyBatch;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use super::*;
 
@@ -291,4 +293,42 @@ fn newest_calls_of_the_longest_queue_yield_to_other_flows_at_the_call_limit() {
         (0..2011).filter(|&tag| model.calls[tag].get_failure() == Some(UnknownReason::Overloaded));
     assert_eq!(Vec::from_iter(failed_tags), Vec::from_iter(1990..2001));
     assert_eq!(model.answered_tags.len(), 2000);
+}
+
+#[test]
+fn call_with_an_earlier_clock_reading_ends_the_stall_of_its_flow() {
+    let mut model = Model::new(1, |_| {});
+    model.start_commits("game", 20);
+    for now_ms in [1000, 999, 999] {
+        model.now_ms = now_ms;
+        model.start_commits("game", 1);
+    }
+    model.finish_calls();
+    model.assert_answers("game", ALL_TIMES, 1100);
+}
+
+#[test]
+fn random_faults_and_cancellations_leak_no_permit() {
+    use UnknownReason::*;
+    for seed in 0..6 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut model = Model::new(1, |config| {
+            config.max_pending_call_count = 6000;
+            (config.total_timeout, config.overload_timeout) =
+                (Duration::from_secs(4), Duration::from_secs(1));
+        });
+        for _ in 0..12 {
+            model.failed_prefix = [None, Some("game"), Some("game-1")][random.random_range(0..3)];
+            model.refusal_reason =
+                [None, Some(Unavailable), Some(RateLimited), Some(Overloaded)][random.random_range(0..4)];
+            let (call_count, database_count) = (random.random_range(0..20), random.random_range(1..30));
+            model.advance_time(random.random_range(1..1500), |model| {
+                model.start_commits(&format!("game-{}", random.random_range(0..database_count)), call_count);
+                let index = model.calls.len().saturating_sub(random.random_range(1..3000));
+                model.calls.get_mut(index).into_iter().for_each(|call| call.receiver.close());
+            });
+        }
+        model.advance_time(4100, |_| {});
+        assert!(model.clients[0].calls.is_empty() && model.clients[0].backlog.is_empty(), "seed is {seed}");
+    }
 }
