@@ -38,7 +38,6 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Large results beside a bulk load take a small node beyond `memory_mib`](open/large-results-exceed-memory.md)
 - [A late write can take back the last times of a killed, idle follower](open/late-write-voids-idle-follower-time.md)
 - [A leader stays on a node that was slow from the start of its leadership, or while most nodes are slow](open/leader-stays-on-slow-node.md)
-- [Requests can stay on a path with 40% loss for over 3 s](open/lossy-path-is-left-late.md)
 - [With a lost catalog, `backup --all` fails and `db list` only retries](open/lost-catalog-fails-backup-all.md)
 - [A lost versionstamp passes a check once in 65,535 times](open/lost-versionstamp-passes-check.md)
 - [Many overloaded region-survivable databases get others of their shard refused](open/many-databases-delay-remote-log.md)
@@ -69,6 +68,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 
 ## Fixed
 
+- [Requests can stay on a path with 40% loss for over 3 s](fixed/lossy-path-is-left-late.md)
 - [Callers with a bounded concurrency are refused if they start gradually](fixed/gradual-start-refused.md)
 - [The gateway on the leader's node gets about twice the commits of another](fixed/leader-gateway-gets-more-commits.md)
 - [A saturated gateway can take over a second to refuse a commit](fixed/saturated-gateway-refuses-late.md)

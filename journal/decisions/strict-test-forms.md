@@ -242,7 +242,7 @@ This model-run review read the changes below, and ran the restored forms. The re
 | The two tests of remote Deno writes beyond the quota (`16d78b71`) | They were removed, although their bug returned | An [expected failure](../bugs/open/kv-write-error-lacks-cause.md), and another for a wrong type |
 | `many_databases_share_the_bound_of_a_remote_log_and_a_light_one_passes_it` (`5000e6af`) | It was removed, and the suite does not run the script of its bug | An [expected failure](../bugs/open/many-databases-delay-remote-log.md) with the bound of its first round |
 | `member_that_is_cut_from_the_other_members_commits_through_their_regions` | Its bound rose from 580 to 902 ms, although from the 4th second instead of the 6th. It has only seed 0 | Two [expected failures](../bugs/open/cut-member-takes-long-detour.md). None of 16 seeds passes with 580 ms, and 3 have refusals |
-| `commits_leave_a_slow_or_lossy_path_and_stay_away` | Nothing, but its 3 s fail with 8 of 32 seeds | An [expected failure](../bugs/open/lossy-path-is-left-late.md) over up to 49 seeds, and six further seeds that pass with the former 6 s |
+| `commits_leave_a_slow_or_lossy_path_and_stay_away` | Nothing, but its 3 s fail with 8 of 32 seeds | An [expected failure](../bugs/fixed/lossy-path-is-left-late.md) over up to 49 seeds, and six further seeds that pass with the former 6 s |
 | `bulk_load_and_cold_reads_of_default_clients_are_not_refused` | It was ignored | The suite runs it alone. It passed 15 of 15 runs at a load of about 75 on 32 cores |
 | The two ignored tests of slow leaders in `seeds.rs` | As expected failures, the suite ran them up to their first failure | The suite runs 800 seeds of each, which is over the former mean distance between failures. They pass, in 7 CPU minutes |
 

@@ -7,6 +7,8 @@
 
 /// The most by which a returned credit raises the size, which therefore at most doubles in a round trip.
 const MAX_GAIN: f32 = 1.0;
+/// Each round trip adds this fraction of the minimum size.
+const FAIRNESS_FRACTION: f32 = 0.25;
 /// A size above the initial one is at most this multiple of the credits in use.
 const HEADROOM_FACTOR: u32 = 4;
 /// After this time without a late answer, the size is at least the initial one again.
@@ -87,10 +89,14 @@ impl CreditWindow {
         now_us < self.recovery_us
     }
 
-    /// Returns whether a new window could replace this one.
+    /// Returns whether a new window would have the same credits.
+    pub fn is_initial(&self, now_us: u64) -> bool {
+        self.spent_count == 0 && self.size == self.bounds.initial_size as f32 && !self.is_reduced(now_us)
+    }
+
+    /// Returns whether the window has had no request for so long that its size and its latency are obsolete.
     pub fn is_idle(&self, now_us: u64) -> bool {
-        let is_initial = self.size == self.bounds.initial_size as f32 && !self.is_reduced(now_us);
-        self.spent_count == 0 && (is_initial || now_us >= self.returned_us + RECOVERY_US)
+        self.spent_count == 0 && now_us >= self.returned_us + RECOVERY_US
     }
 
     /// Records that a request is sent.
@@ -108,19 +114,23 @@ impl CreditWindow {
     /// Records a reply of the receiver.
     pub fn return_credits(&mut self, now_us: u64, reply: CreditReturn) {
         let CreditReturn { credit_count, sent_us, target_us, is_served } = reply;
-        let (latency_us, WindowBounds { min_size, initial_size }) = (now_us - sent_us, self.bounds);
+        let (latency_us, WindowBounds { min_size, initial_size }) =
+            (now_us.saturating_sub(sent_us), self.bounds);
         let ratio = target_us as f32 / latency_us.max(1) as f32;
         let cost = credit_count as f32;
+        // Without it, windows behind a queue that is not fair would keep whatever shares they have.
+        let fairness_gain = FAIRNESS_FRACTION * min_size as f32 / self.size;
         if latency_us > target_us {
             if !self.is_reduced(now_us) {
                 // Unused credits have not contributed to the delay.
                 self.size = self.size.min(self.load_count as f32);
             }
             // Near the target, half of the correction prevents an oscillation.
-            self.size = (self.size - (1.0 - ratio) * (1.0 - ratio / 2.0) * cost).max(min_size as f32);
+            self.size = (self.size + (fairness_gain - (1.0 - ratio) * (1.0 - ratio / 2.0)) * cost)
+                .max(min_size as f32);
             self.recovery_us = now_us + RECOVERY_US;
         } else if is_served {
-            let gain = ((ratio - 1.0) / 2.0).min(MAX_GAIN);
+            let gain = ((ratio - 1.0) / 2.0 + fairness_gain).min(MAX_GAIN);
             let max_size = initial_size.max(HEADROOM_FACTOR * self.load_count) as f32;
             let floor_size = if self.is_reduced(now_us) { min_size } else { initial_size } as f32;
             self.size = (self.size + gain * cost).min(max_size.max(self.size - cost)).max(floor_size);

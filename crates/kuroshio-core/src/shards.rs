@@ -74,11 +74,15 @@ impl TopologyView {
         }
     }
 
-    fn build_catalog_view(&self, shard: ShardId) -> CatalogView {
+    fn build_catalog_view(&self, node: NodeId, shard: ShardId) -> CatalogView {
         let (record, is_catalog) = (self.topology.shards.get(&shard), shard == ShardId::CATALOG);
         let is_first_control_shard =
             self.topology.iter_current_regions().next().map(get_control_shard) == Some(shard);
+        let count_cores = |node| self.topology.nodes.get(&node).map(|record| record.spec.core_count);
+        let mut smaller_nodes = self.topology.list_replica_peers(shard, None);
+        smaller_nodes.retain(|&peer| count_cores(peer) < count_cores(node));
         CatalogView {
+            smaller_nodes,
             placement: Placement {
                 revision: record.map_or(0, |record| record.revision),
                 nodes: self.topology.list_replica_peers(shard, None),
@@ -155,7 +159,7 @@ impl NodeCore {
                     handle.send_input(ShardInput::from_call(|replica, _| replica.discard_shard()), outputs)
                 }
                 (ReplicaAction::Open | ReplicaAction::AddPeers, Some(handle)) => {
-                    let catalog_view = view.build_catalog_view(record.id);
+                    let catalog_view = view.build_catalog_view(self.config.node, record.id);
                     let timing = self
                         .build_replica_config(record.id, topology, &catalog_view.placement.nodes, 0)
                         .timing;
@@ -210,7 +214,7 @@ impl NodeCore {
         config.waker = handle.clone().into();
         let (store, log_reader, budget) = (self.store.clone(), self.log_reader.clone(), self.budget.clone());
         let mut replica = Replica::open(config, founders, &peers, recovered, store, log_reader, budget, now)?;
-        replica.set_catalog_view(view.build_catalog_view(handle.shard));
+        replica.set_catalog_view(view.build_catalog_view(self.config.node, handle.shard));
         let memory_share = self.replica_memory.clone().map(MemoryShare::new);
         Ok(ShardLoop::new(self.config.node, handle, replica, memory_share, self.watermarks.clone()))
     }

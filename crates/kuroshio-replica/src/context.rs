@@ -11,6 +11,7 @@ use crate::clock::Clock;
 use crate::entry_log::{Entry, EntryLog, EntryPosition};
 use crate::failure_detector::FailureDetector;
 use crate::liveness::Liveness;
+use crate::log_rate::LogRate;
 use crate::membership::{Membership, MembershipHistory, ReplicaId};
 use crate::message::Body;
 use crate::outage::Outages;
@@ -46,6 +47,9 @@ pub(crate) struct Context {
     pub store: Store,
     pub detector: FailureDetector,
     pub liveness: Liveness,
+    pub log_rate: LogRate,
+    /// See `CatalogView::smaller_nodes`.
+    pub smaller_nodes: Vec<NodeId>,
     pub outages: Outages,
     pub outgoing_snapshots: OutgoingSnapshots,
     pub throttle: Throttle,
@@ -71,6 +75,11 @@ impl Context {
     /// Returns whether separate voters have another history of this shard, so that a leader must refuse tenants.
     pub fn has_conflicting_history(&self) -> bool {
         self.is_conflict_reported || self.clock.age_us < self.conflict_end_us
+    }
+
+    /// See [`LogRate`].
+    pub fn is_shard_busy(&self) -> bool {
+        self.log_rate.is_busy(self.clock.age_us)
     }
 
     pub fn is_voter(&self) -> bool {
@@ -128,6 +137,7 @@ impl Context {
             if let Some(membership) = entry.decode_membership() {
                 self.history.append_entry(index, membership);
             }
+            self.log_rate.record_entry(self.clock.age_us, entry.0.len());
             let record = LogRecord::Entry { shard: self.config.shard, index, payload: entry.0.clone() };
             self.writes.push_entry(EntryPosition { term, index }, record);
             self.raft.mut_store().append_entry(index, entry);

@@ -32,6 +32,7 @@ mod inspection;
 mod job;
 mod leader;
 mod liveness;
+mod log_rate;
 mod membership;
 mod message;
 mod node_speed;

@@ -16,6 +16,8 @@ use crate::outage::ConnectionFailure;
 pub(crate) const PROBE_INTERVAL_US: u64 = 25_000;
 /// A container's CPU quota pauses a process for less than this.
 const MIN_PROBE_TIMEOUT_US: u64 = 100_000;
+/// The pause of its leader that costs a busy shard less than an election would.
+const BUSY_SHARD_PAUSE_US: u64 = 450_000;
 /// The silence after which a busy peer counts as failed.
 const MAX_BUSY_SILENCE_US: u64 = 3_000_000;
 /// The longest pause of a leader in another region that causes no election. Tolerating a pause delays the failover by as much.
@@ -46,7 +48,14 @@ fn is_probe_late(probe: LivenessProbe, time_us: u64) -> bool {
 impl Context {
     /// Returns a timeout that exceeds the recent pauses by a quarter.
     fn get_probe_timeout_us(&self) -> u64 {
-        (self.detector.get_recent_pause_us(&self.clock) * 5 / 4).max(MIN_PROBE_TIMEOUT_US)
+        (self.detector.get_recent_pause_us(&self.clock) * 5 / 4)
+            .max(MIN_PROBE_TIMEOUT_US)
+            .max(self.get_tolerated_pause_us())
+    }
+
+    /// Returns the pause of a leader that causes no election, whatever the recent delays.
+    pub fn get_tolerated_pause_us(&self) -> u64 {
+        if self.is_shard_busy() { BUSY_SHARD_PAUSE_US } else { 0 }
     }
 
     /// Records a message from `node`, which ends its silence and makes the result of a running probe obsolete.

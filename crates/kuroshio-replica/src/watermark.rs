@@ -91,6 +91,8 @@ pub struct CatalogView {
     pub placement: Placement,
     /// The nodes of `placement`, grouped by the zone or region whose loss the shard must survive.
     pub failure_domains: Vec<Vec<NodeId>>,
+    /// The nodes of `placement` that have fewer cores than this one.
+    pub smaller_nodes: Vec<NodeId>,
     /// Whether the record proves that the shard has committed an entry.
     pub has_commits: bool,
     /// Whether the shard must refuse tenants' commits while it has one voter, even if its target has no other.

@@ -184,7 +184,7 @@ fn remote_log_takes_what_it_has_recently_committed() {
 }
 
 #[test]
-fn reads_beyond_the_capacity_of_the_jobs_are_refused_and_the_others_wait_briefly() {
+fn reads_beyond_the_capacity_of_the_jobs_wait_and_are_not_refused() {
     let mut host = start_default_host();
     let job_count = PipelineConfig::default().max_database_job_count;
     for _ in 0..100 {
@@ -194,8 +194,7 @@ fn reads_beyond_the_capacity_of_the_jobs_are_refused_and_the_others_wait_briefly
     let answer_count = host.replies.values().filter(|result| matches!(result, Ok(Response::Read(_)))).count();
     let waiter_count = host.pipeline.get_metrics().waiter_count as usize;
     assert_eq!(answer_count, 99 * job_count);
-    assert!(waiter_count <= 5 * 3 * job_count, "waiter_count is {waiter_count}, expected the reads of 50 ms");
-    assert_eq!(host.count_replies(UnknownReason::Overloaded), 200 * job_count - waiter_count);
+    assert_eq!((waiter_count, host.count_replies(UnknownReason::Overloaded)), (200 * job_count, 0));
 }
 
 #[test]

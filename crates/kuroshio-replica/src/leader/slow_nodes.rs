@@ -6,6 +6,9 @@
 //!
 //! On noisy machines most nodes have been slow recently, so those rules alone could keep a leader on the worst of them. A
 //! *starved* leader, whose delay is far above what the shard's load explains, compares the voters' current delays instead.
+//!
+//! A [busy](crate::log_rate) shard leaves only after its node has been slow for longer than a cold start would take, and never for
+//! a node with fewer cores. A stall, a drain and a stop are exempt.
 
 use kuroshio_proto::NodeId;
 
@@ -24,11 +27,15 @@ const STARVED_DELAY_FACTOR: u64 = 2;
 const SUCCESSOR_DELAY_FACTOR: u64 = 2;
 /// A transfer that fails holds the requests for two election timeouts, so it is repeated only after this time.
 const TRANSFER_RETRY_INTERVAL_US: u64 = 10_000_000;
+/// The time for which the leader of a busy shard must be slow, or starved, before it transfers.
+const BUSY_SLOW_DURATION_US: u64 = 10_000_000;
+const BUSY_STARVED_DURATION_US: u64 = 5_000_000;
 
 /// All times are ages of the replica's clock.
 #[derive(Default)]
 pub(super) struct SlownessState {
     leadership_start_us: u64,
+    slow_start_us: Option<u64>,
     slow_disk_start_us: Option<u64>,
     /// Whether the current slowness has followed the shard to this node.
     is_caused_by_shard: bool,
@@ -91,12 +98,17 @@ impl Leader {
             state.slow_disk_start_us.is_some_and(|start_us| age_us - start_us >= SLOW_DISK_DURATION_US);
         let is_starved = state.detect_starvation(speed, age_us);
         if speed.slowness != Slowness::Current && !is_disk_slow {
+            state.slow_start_us = None;
             state.is_caused_by_shard &= speed.slowness == Slowness::Recent;
             return;
         }
         state.is_caused_by_shard |= age_us - state.leadership_start_us < EARLY_SLOWNESS_US
             && self.peers.values().any(|peer| peer.speed.slowness != Slowness::Absent);
-        if age_us < state.next_transfer_us {
+        let (is_busy, slow_us) =
+            (context.is_shard_busy(), age_us - *state.slow_start_us.get_or_insert(age_us));
+        let min_slow_us =
+            if is_starved || is_disk_slow { BUSY_STARVED_DURATION_US } else { BUSY_SLOW_DURATION_US };
+        if age_us < state.next_transfer_us || (is_busy && slow_us < min_slow_us) {
             return;
         }
         let is_caused_by_shard = state.is_caused_by_shard;
@@ -107,6 +119,7 @@ impl Leader {
             ((is_fast && !is_caused_by_shard) || (is_starved && peer.is_clearly_faster(speed)))
                 && node.get_region() == context.config.node.get_region()
                 && context.membership.target.contains(&node)
+                && !(is_busy && context.smaller_nodes.contains(&node))
         };
         if let Some(successor) = self.select_successor(context, is_faster) {
             tracing::warn!(shard = %context.config.shard, ?speed, follower_sync_us, is_starved, "the leader's node is slow");

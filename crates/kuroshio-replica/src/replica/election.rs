@@ -77,7 +77,9 @@ impl Replica {
     pub(super) fn reset_election_timer(&mut self) {
         let timing = self.context.config.timing;
         let timeout_us = timing.election_timeout_us << self.election.candidacy_count.saturating_sub(1).min(4);
-        let timeout_us = timeout_us.max(self.context.detector.timeout_us);
+        let timeout_us = timeout_us
+            .max(self.context.detector.timeout_us)
+            .max(self.context.get_tolerated_pause_us() + timing.heartbeat_interval_us);
         let jitter_us = self.random.random_range(0..=timing.election_stagger_us / 4);
         self.election.campaign_us = self.context.clock.time_us
             + timeout_us

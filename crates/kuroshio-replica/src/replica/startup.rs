@@ -200,6 +200,8 @@ impl Replica {
             store: Store::new(store, applied.position, is_installing, read_term_gaps(&*view, shard)?),
             detector: FailureDetector::new(config.timing),
             liveness: Default::default(),
+            log_rate: Default::default(),
+            smaller_nodes: Vec::new(),
             outages: Outages::new(config.timing),
             outgoing_snapshots: Default::default(),
             throttle: Default::default(),

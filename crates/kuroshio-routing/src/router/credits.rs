@@ -186,7 +186,8 @@ impl<C> Router<C> {
     /// lost, and its delay shows no queue.
     pub(super) fn record_hold_time(&mut self, now_us: u64, sender: NodeId, token: u64, hold_us: u64) {
         if let Some(spent) = self.credits.spent.get_mut(&(token, sender))
-            && now_us - spent.copied_us >= hold_us.saturating_add(self.paths.get_rtt_us(sender) * 3 / 4)
+            && now_us.saturating_sub(spent.copied_us)
+                >= hold_us.saturating_add(self.paths.get_rtt_us(sender) * 3 / 4)
         {
             spent.sent_us = spent.copied_us;
         }
@@ -216,7 +217,7 @@ impl<C> Router<C> {
             let window =
                 self.credits.windows.get_mut(&(connection, flow)).expect("only idle windows are removed");
             window.return_credits(now_us, CreditReturn { credit_count, sent_us, target_us, is_served });
-            if flow.is_some() && window.is_idle(now_us) {
+            if flow.is_some() && window.is_initial(now_us) {
                 self.credits.windows.remove(&(connection, flow));
             }
         }

@@ -32,7 +32,7 @@ impl<C> Router<C> {
     pub(super) fn query_overdue_request(&mut self, now_us: u64, token: u64, hop: Hop) -> bool {
         let is_queried = self.cluster_version >= ProtocolVersion::V9
             && (hop.get_node().get_region() == self.node.get_region()
-                || self.is_window_reduced(now_us, &self.pending[&token]))
+                || self.get_queue_delay_us(now_us, &self.pending[&token]) > RELAY_MARGIN_US)
             && self.choose_target(now_us, token) == Target::Sent(hop);
         if is_queried {
             let pending = self.pending.get_mut(&token).expect("only a pending request has a timer");

@@ -19,6 +19,9 @@ use crate::peer::{PeerState, QueueKind};
 pub(super) const STREAM_COUNT: u32 = 3;
 /// The limit of unacknowledged stream data in each direction.
 pub(super) const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+/// Each lost packet leaves a gap in the receiver's buffer, and quinn closes the connection above 1,024 gaps in one stream. So above
+/// this loss, the sender's window shrinks in proportion, and holds about 350 lost packets.
+const FULL_WINDOW_LOSS_FRACTION: f64 = 0.05;
 const BATCH_BYTES: usize = 64 << 10;
 
 struct OutgoingStream {
@@ -36,6 +39,7 @@ struct OutgoingStream {
 pub(super) struct MessageStreams {
     /// In descending priority.
     outgoing: [OutgoingStream; STREAM_COUNT as usize],
+    max_window_bytes: u64,
 }
 
 impl MessageStreams {
@@ -50,7 +54,7 @@ impl MessageStreams {
                 is_retransmitting: false,
             },
         );
-        Self { outgoing }
+        Self { outgoing, max_window_bytes: STREAM_WINDOW_BYTES.into() }
     }
 
     /// Writes as much as flow control permits. It takes new messages from `queues`, if present, except
@@ -64,6 +68,8 @@ impl MessageStreams {
         let mut has_written = false;
         loop {
             if let Some(state) = &mut queues {
+                let window_fraction = (FULL_WINDOW_LOSS_FRACTION / state.status.loss_fraction).min(1.0);
+                self.max_window_bytes = (f64::from(STREAM_WINDOW_BYTES) * window_fraction) as u64;
                 self.outgoing[0].take_messages(state, QueueKind::Retransmission);
                 for stream in &mut self.outgoing {
                     if !leaves_message(stream.kind, state) {
@@ -77,7 +83,8 @@ impl MessageStreams {
             else {
                 return Ok(has_written);
             };
-            let Some(written_bytes) = self.outgoing[index].write_chunks(connection)? else {
+            let Some(written_bytes) = self.outgoing[index].write_chunks(connection, self.max_window_bytes)?
+            else {
                 return Ok(has_written);
             };
             has_written = true;
@@ -140,10 +147,14 @@ impl OutgoingStream {
     }
 
     /// Returns the number of written bytes, or `None` if flow control blocks the stream.
-    fn write_chunks(&mut self, connection: &mut Connection) -> Result<Option<isize>, ConnectionError> {
+    fn write_chunks(
+        &mut self,
+        connection: &mut Connection,
+        max_window_bytes: u64,
+    ) -> Result<Option<isize>, ConnectionError> {
         let window_bytes =
             connection.congestion_state().window() / if self.is_retransmitting { 1 } else { 2 };
-        connection.set_send_window(window_bytes.min(STREAM_WINDOW_BYTES.into()));
+        connection.set_send_window(window_bytes.min(max_window_bytes));
         self.id = self.id.or_else(|| connection.streams().open(Dir::Uni));
         let mut stream = connection.send_stream(self.id.ok_or(ConnectionError::Closed)?);
         let priority = if self.credit_bytes > 0 { i32::MAX } else { self.priority };

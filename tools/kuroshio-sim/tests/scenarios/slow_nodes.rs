@@ -1,7 +1,7 @@
 //! Slow nodes over minutes. The random runs of `slow_leader.rs` cover the first seconds.
 
 use kuroshio_catalog::get_control_shard;
-use kuroshio_proto::NodeId;
+use kuroshio_proto::{Mutation, NodeId, Value, key};
 use kuroshio_sim::{LinkFault, Simulation};
 
 use crate::repairs::{HOME, start_placed_cluster};
@@ -112,4 +112,47 @@ fn leader_leaves_a_slow_node_while_most_nodes_are_slow() {
     }
     simulation.run_for(30 * SECOND);
     assert_eq!(simulation.find_leader(shard), Some(C), "the slow node still leads");
+}
+
+/// Commits 2.5 MB per second for `duration_s`, without waiting for the results.
+fn write_busy_load(scenario: &mut Scenario, duration_s: u32) {
+    for _ in 0..40 * duration_s {
+        let value = Value::Bytes(vec![7; 60_000].into());
+        let commit =
+            scenario.build_commit(Vec::new(), vec![Mutation::Set { key: key!["row"], value, expiry: None }]);
+        scenario.send_operation(SPARE, &commit, 5 * SECOND);
+        scenario.simulation.run_for(25 * MILLISECOND);
+    }
+}
+
+#[test]
+fn busy_shard_keeps_its_leader_through_a_short_pause_and_replaces_a_stopped_one() {
+    let mut scenario = Scenario::start(|setup| setup.config.log.segment_bytes = 1 << 20);
+    let term = scenario.get_status(A).term;
+    write_busy_load(&mut scenario, 3);
+    scenario.simulation.pause_node(A, false);
+    scenario.simulation.run_for(400 * MILLISECOND);
+    assert_eq!(scenario.get_status(B).term, term);
+    let start_us = scenario.simulation.get_time_us() - 400_000;
+    scenario.commit_increments(1);
+    let gap_us = scenario.simulation.get_time_us() - start_us;
+    assert!(gap_us < 700_000, "gap_us is {gap_us}");
+    scenario.finish();
+}
+
+#[test]
+fn busy_shard_leaves_a_slow_node_late_and_not_for_a_smaller_one() {
+    for (core_count, transfer_count) in [(1, 1), (4, 0)] {
+        let mut scenario = Scenario::start(|Setup { config, .. }| {
+            (config.spec.nodes[0].core_count, config.log.segment_bytes) = (core_count, 1 << 20);
+        });
+        let term = scenario.get_status(A).term;
+        write_busy_load(&mut scenario, 2);
+        delay_sends(&mut scenario.simulation, A);
+        write_busy_load(&mut scenario, 4);
+        assert_eq!(scenario.get_status(B).term, term);
+        write_busy_load(&mut scenario, 8);
+        assert_eq!(scenario.get_status(B).term, term + transfer_count, "core_count is {core_count}");
+        scenario.finish();
+    }
 }

@@ -68,6 +68,7 @@ impl Replica {
         }
         self.record_placement(view.placement);
         self.context.failure_domains = view.failure_domains;
+        self.context.smaller_nodes = view.smaller_nodes;
         self.context.requires_second_voter = view.requires_second_voter;
         self.rollback_guard.remote_policy = view.remote_watermark_policy;
         self.rollback_guard.max_read_count = view.max_remote_read_count;
