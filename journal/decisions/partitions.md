@@ -52,8 +52,10 @@ Two of the spike's first attempts failed, and became rules: a repeated maintenan
 - **Bundles load their named keys before the stamp.** A queue model with fetches of 2.5 ms and 2% slow nodes gave an added commit delay (p50 / p99) of 81 / 102 ms after the stamp, 10 / 68 with hedging, and 3.5 / 12 before it.
   The plan had a separate cache with control rows. The overlay's tickets, which the loads of ranked sets already used, do the same.
 - **Hidden ranges.** The store's live scan cannot read a buffer, because an expired row there still hides an older one. So a merged scan passes every marker, and fetches the rows behind it. It remembers the ranges in which the lower layers show nothing.
-  There it reads only the active buffer, whose markers count as expired, so the store's index of gaps skips them. Behind 44,000 popped rows, the first read takes up to 30 rounds and later ones one.
+  There it reads only the active buffer, whose markers count as expired, so the store's index of gaps skips them. Behind 44,000 popped rows, the first read takes at most 30 rounds and later ones one.
   Maintenance needs the same: each run over rows with one deadline starts at that deadline again. The ranges belong to a checkpoint, so after the next freeze they still save the fetch.
+- **Preloads and reads run in slices on the event loop.** They cannot share a job, because one failed partition would fail them all, and as single jobs only eight would run at a time.
+- **Each scan lengthens its own pages,** fourfold. The first version grew them with the rounds of the task, so the later ranges of a read fetched 4,096 rows each. Review found this and the previous point; neither gain was timed.
 - **Followers fetch too,** and keep 4 MiB of records per shard by checkpoint id. What a key held at a checkpoint never changes, so nothing invalidates them.
 - **A deletion takes one range deletion per table,** because ten sections would have slowed every shard.
 - **The descriptor has tagged optional fields** (version 8). It keeps the earlier form unless it has a new field, so the encoder needs no cluster version.
@@ -81,16 +83,23 @@ All nodes hold partitions, the owner's too. Each figure is one run of 15 s on th
 | `leaderboard.toml` with 600,000 members, 4,000/s | 4.7 / 11 | 6.0 / 23 | 2.2 / 8.6 | 3.9 / 17 |
 | A growing queue of 1 KB entries: 3,250 pushes, 1,250 pops and 500 peeks per s | 4.7 / 10 | 6.2 / 106 | 2.4 / 8.7 | 4.6 / 106 |
 
+The leaderboard's run with partitions precedes the fixes below, and its conversion was still being flushed. The others precede the slices and the page lengths above. In the run of rewards, the database moved to another shard;
+an earlier one, during the flush of the conversion, had commits of 6.5 / 320 ms. **So the target of 15 ms more at p99 is missed for rewards and the queue in this set-up.** I have not found the cause. Flushes and compactions on the single cores
+are the first suspect, because the scans, which write the least, had no such tail. The leader's CPU time per cold key was not isolated, because its node also drives the flushes and holds partitions.
+
 **The queue was the worst, and first collapsed:** commits took 176 / 3,019 ms, and reads 9,634 / 16,327.
 
 1. My first guess was that reads lost their hidden ranges, at each change of the layout and whenever a later snapshot extended one. Both happened, and are fixed, but a smaller set-up (4 nodes on 3 cores, 4,000/s) still read in 4,219 / 8,454 ms.
 2. The profile showed the partitions copying rows. Each read fetched the rows that had been popped while the previous one waited, so one slow fetch made the next larger. The pages in which a scan meets removed rows are now shared, so that one large
    page serves many reads. The smaller set-up then read in 5.6 / 65 ms.
 
+**Checks.** The pipeline's oracle offloads half of its seeds, and a third of those fail 10% of the fetches. It passed 3,900 seeds, and the simulator 1,200, on the final code. The tests of eleven features run a second time, offloaded (`tests/offloaded.rs`).
+
 **Planted bugs.** The simulator finds seven by seed 31. It finds neither a kept plan (rule 7) in 1,350 seeds nor a maintenance scan that resumes its consumed input in 250; the pipeline's oracle finds them at seeds 316 and 12, and so does a scripted test.
 
 ## What remains
 
+- **The p99 of commits during flushes, and the leader's CPU time per cold key,** need a run in which the owner has its own machines.
 - **Pops, range checks and the paths of ranked sets fetch after the stamp,** so a dead partition delays all commits once, by 250 ms. A preload could rehearse a score's path as `ScorePrefetch` does. A range needs the overlay to hold back its evictions first.
 - **A blind set fetches the whole old value,** though it needs only the size and the deadline. With rows of 100 KB, a partition should return a prefix and the length. The same would shrink the pages behind markers.
 - **A new leader, or a follower that reads rarely, fetches a queue's popped rows once,** up to one checkpoint's worth. A pop could instead store its range in the buffer.
