@@ -19,9 +19,16 @@ const MAX_CPU_US_PER_WORK_UNIT: f64 = 100.0;
 fn apportion_cpu_time(loads: Vec<DatabaseLoad>, shard_cpu_us: u64) -> Vec<DatabaseSample> {
     let unit_count: u64 = loads.iter().map(|load| load.usage.work_unit_count).sum();
     let unit_cpu_us = (shard_cpu_us as f64 / unit_count.max(1) as f64).min(MAX_CPU_US_PER_WORK_UNIT);
-    let convert_load = |DatabaseLoad { database, usage, size_bytes, feed_bytes, .. }| {
+    let convert_load = |DatabaseLoad { database, usage, size_bytes, total_bytes, feed_bytes, .. }| {
         let cpu_us = (usage.work_unit_count as f64 * unit_cpu_us) as u64;
-        DatabaseSample { database, request_count: usage.request_count, cpu_us, size_bytes, feed_bytes }
+        DatabaseSample {
+            database,
+            request_count: usage.request_count,
+            cpu_us,
+            size_bytes,
+            total_bytes,
+            feed_bytes,
+        }
     };
     loads.into_iter().map(convert_load).collect()
 }
@@ -98,6 +105,7 @@ mod tests {
                     database: DatabaseId(1),
                     usage,
                     size_bytes: 0,
+                    total_bytes: 0,
                     feed_bytes: 0,
                     time_ms: 0,
                     head: None,

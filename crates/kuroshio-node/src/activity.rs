@@ -213,7 +213,7 @@ impl Activity {
         let mut usages = window.request_counts.sum_requests(window.duration, &is_selected, needs_latencies);
         for sample in loads.samples.iter().filter(|sample| is_selected(sample.database)) {
             let usage = usages.entry(sample.database).or_default();
-            (usage.size_bytes, usage.feed_bytes) = (sample.size_bytes, sample.feed_bytes);
+            (usage.size_bytes, usage.feed_bytes) = (sample.total_bytes, sample.feed_bytes);
             usage.used_cores += Duration::from_micros(sample.cpu_us).div_duration_f64(loads.duration);
         }
         for (&database, cpu_time) in

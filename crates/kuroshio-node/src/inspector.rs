@@ -392,7 +392,7 @@ impl Node {
                     .remove(&sample.database)
                     .filter(|name| !kuroshio_catalog::is_partition_name(name))?,
                 requests_per_s,
-                size_bytes: sample.size_bytes,
+                size_bytes: sample.total_bytes,
             })
         });
         reports.collect()

@@ -506,8 +506,11 @@ impl Pipeline {
             .loads
             .values_mut()
             .map(|load| DatabaseLoad { usage: std::mem::take(&mut load.usage), ..*load });
-        let loads =
-            loads.filter(|load| load.usage.request_count + load.size_bytes + load.feed_bytes > 0).collect();
+        let loads = loads
+            .filter(|load| {
+                load.usage.request_count + load.total_bytes + load.size_bytes + load.feed_bytes > 0
+            })
+            .collect();
         self.is_schedule_complete.then_some(loads)
     }
 

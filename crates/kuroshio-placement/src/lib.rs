@@ -142,8 +142,10 @@ pub struct DatabaseSample {
     pub request_count: u64,
     /// Their share of the CPU time of the shard's leader.
     pub cpu_us: u64,
-    /// The size that counts toward its quota.
+    /// The size of the records that its shard stores.
     pub size_bytes: u64,
+    /// The size that counts toward its quota, which includes its partitions.
+    pub total_bytes: u64,
     /// The size of its retained feed.
     pub feed_bytes: u64,
 }

@@ -42,6 +42,8 @@ pub struct DatabaseLoad {
     pub usage: DatabaseUsage,
     /// The size that counts toward its quota, or that of its buffers if it has partitions.
     pub size_bytes: u64,
+    /// The size that counts toward its quota, which includes its partitions.
+    pub total_bytes: u64,
     /// The size of its retained feed.
     pub feed_bytes: u64,
     /// Its latest commit time.

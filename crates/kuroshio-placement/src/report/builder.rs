@@ -177,7 +177,14 @@ mod tests {
         let databases =
             (DatabaseId::FIRST_TENANT.0 - 1..).zip(loads).map(|(id, &(request_count, size_bytes))| {
                 let feed_bytes = size_bytes / 4;
-                DatabaseSample { database: DatabaseId(id), request_count, cpu_us: 0, size_bytes, feed_bytes }
+                DatabaseSample {
+                    database: DatabaseId(id),
+                    request_count,
+                    cpu_us: 0,
+                    size_bytes,
+                    total_bytes: size_bytes,
+                    feed_bytes,
+                }
             });
         let shard =
             ShardSample { shard: ShardId(1), size_bytes: measured_bytes, databases: databases.collect() };

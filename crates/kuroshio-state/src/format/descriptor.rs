@@ -326,6 +326,7 @@ impl Descriptor {
                 database,
                 usage,
                 size_bytes,
+                total_bytes: self.contents.size_bytes,
                 feed_bytes,
                 time_ms: self.header.time_ms,
                 head: Some(DatabaseHead {
@@ -339,6 +340,7 @@ impl Descriptor {
                 database,
                 usage: DatabaseUsage::default(),
                 size_bytes: 0,
+                total_bytes: 0,
                 feed_bytes: 0,
                 time_ms: 0,
                 head: (self.header.state == DatabaseState::Deleted && self.header.get_forwarding().is_none())

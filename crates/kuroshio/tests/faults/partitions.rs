@@ -152,4 +152,11 @@ async fn largest_records_return_from_partitions_that_no_client_sees() {
     }
     let (records, _) = client.list_databases(None, 1000).await.unwrap();
     assert_eq!(Vec::from_iter(records.into_iter().map(|record| record.name)), ["large"]);
+    let size_bytes = client.describe_database("large").await.unwrap().size_bytes.unwrap();
+    wait_until("the ranking has only the database, with the size of its partitions", async || {
+        let node = &cluster.file.nodes[0].name;
+        let ranking = cluster.send_request(node, "GET", "/v1/cluster/databases/status", None).await.1;
+        ranking["match_count"] == 1 && ranking["databases"][0]["size_bytes"] == size_bytes
+    })
+    .await;
 }

@@ -152,7 +152,14 @@ impl Model {
             let noise = 1.0 + self.rate_noise * self.random.random_range(-1.0..=1.0);
             let request_count = (noise * requests_per_s * ROUND_MS as f64 / 1000.0) as u64;
             let cpu_us = request_count * self.request_cpu_us;
-            let sample = DatabaseSample { database, request_count, cpu_us, size_bytes, feed_bytes: 0 };
+            let sample = DatabaseSample {
+                database,
+                request_count,
+                cpu_us,
+                size_bytes,
+                total_bytes: size_bytes,
+                feed_bytes: 0,
+            };
             samples.get_mut(&shard).unwrap().extend(record.state.is_visible().then_some(sample));
         }
         for (shard, databases) in samples {
