@@ -43,10 +43,29 @@ hedged fetches after the stamp, against 102 ms without hedges. No ablation was r
   refused fetch tries another replica. The two still share one budget, so a result near a node's whole budget can starve its own fetch.
 - A partition could not be created for a `survive = "region"` database in a cluster with two regions left.
 - On a full disk, the control row made every flush a growth, so deletions never reached the partitions. A page that also has a write still waits for space, and later deletions wait behind it.
+- `status` ranked a database by the size of its buffers, because placement and the ranking shared one sample.
 - After a move of the owner, the old driver followed the forwarding pointer. In an equal term it kept competing with the new one, which was safe and showed only in the log of a benchmark.
 - A wrong guess: a split that copies from a partition whose flush has begun should be a bug. No test fails with it, and it is harmless, because every reader of the new map hides the flushed keys. The driver still refuses it.
 
-MEASUREMENT
+## First figures
+
+Six nodes with `memory_mib = 512` and the client shared 11 cores of a busy machine, with data in memory. One database had 319 MB, and `rewards.toml` offered 5,000 transactions/s over 300,000 players with values of 1 KB.
+Each column has two runs of 30 s, made alternately. All answers were right.
+
+| | Without partitions | `max_local_database_mib = 64`: 9 partitions |
+|---|---|---|
+| Commit p50, ms | 2.1, 2.3 | 3.4, 3.5 |
+| Commit p99, ms | 4.3, 7.7 | 14.5, 19.7 |
+| CPU time per transaction on the leader's node, µs | 159, 148 | 188, 194 |
+| The same on all other nodes, µs | 311, 292 | 524, 457 |
+| Fetches per transaction | | 1.6, 1.7 |
+| Bytes flushed per updated byte, without splits | | 1.04, 1.03 |
+| Highest sampled age of the checkpoint, s | | 8.3, 8.7 |
+
+The leader's node so spent 18 and 27 µs more per fetch, which includes its own replicas of partitions. Loopback packets are cheap, and nine partitions batch more than 700 would, so this does not settle the cost on separate machines.
+At 16 MiB, a database of 85 MB moved between two regions in 11 s under load, and was backed up, restored and deleted. `verify --partitions` passed 100 s of faults in three regions, with 128,845 answered calls.
+
+The move of an owner stops its checkpoints. In an earlier run on 3 cores, the age reached 25 s while the log showed two drivers, probably for that reason.
 
 ## What remains
 
