@@ -133,7 +133,30 @@ fn matches_model(exchange: &Exchange, model: &Model) -> bool {
     }
 }
 
-/// KV Connect does not report deadlines.
-fn get_visible_fields(entry: &Entry) -> (&Key, &Value, Versionstamp) {
-    (&entry.key, &entry.value, entry.versionstamp)
+/// KV Connect does not report deadlines, and a stock client gets a JSON document that is one string as that string.
+fn get_visible_fields(entry: &Entry) -> (&Key, Value, Versionstamp) {
+    let text = match &entry.value {
+        Value::Json(document) => serde_json::from_slice::<String>(document).ok(),
+        _ => None,
+    };
+    (
+        &entry.key,
+        text.map_or_else(|| entry.value.clone(), |text| Value::String(text.into())),
+        entry.versionstamp,
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn json_string_equals_only_the_same_string() {
+        let get_value = |value| {
+            let versionstamp = Versionstamp { sequence: 1, term: 1 };
+            get_visible_fields(&Entry { key: Key::default(), value, versionstamp, expires_at_ms: None }).1
+        };
+        assert_eq!(get_value(Value::Json(r#""é\n""#.into())), get_value(Value::String("é\n".into())));
+        assert_ne!(get_value(Value::Json("1".into())), get_value(Value::String("1".into())));
+    }
 }

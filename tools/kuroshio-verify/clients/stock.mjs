@@ -39,7 +39,7 @@ async function callRandomNode(database, runCall) {
 function formatValue(value) {
   if (value instanceof Uint8Array) return { bytes: encodeBase64(value) };
   if (typeof value !== "string") {
-    return typeof value.value === "bigint" ? { int: String(BigInt.asIntN(64, value.value)) } : { json: value };
+    return typeof value?.value === "bigint" ? { int: String(BigInt.asIntN(64, value.value)) } : { json: value };
   }
   if (!value.startsWith("v")) return { string: value };
   return { v8: encodeBase64([0xff, 15, 0x22, value.length, ...Buffer.from(value)]) };

@@ -116,27 +116,26 @@ async fn burst_beyond_the_memory_of_a_gateway_in_a_pause_completes_whole() {
     cluster.create_database(DATABASE_NAME, region).await;
     let mut config = ClientConfig { total_timeout: WAIT_TIMEOUT, ..cluster.file.build_client_config(region) };
     config.gateway_urls.truncate(1);
-    // One client would keep the burst behind its window.
-    let clients = join_all((0..50).map(async |_| Client::connect(config.clone()).await.unwrap())).await;
-    let count_refusals = || clients.iter().map(|client| client.get_metrics().refusal_count).sum::<u64>();
     let stall_disks = async |fsync_stall_ms| {
         let faults = Faults { fsync_stall_ms, ..Faults::default() };
         join_all(names.iter().map(|name| cluster.inject_faults(name, faults.clone()))).await;
     };
     for (commit_count, value_count, value_bytes) in [(100, 15, 60_000), (5000, 1, 15_000), (50_000, 1, 800)] {
+        // One client, or those whose windows an earlier burst has shrunk, would keep the burst behind them.
+        let clients = join_all((0..50).map(async |_| Client::connect(config.clone()).await.unwrap())).await;
+        let count_refusals = || clients.iter().map(|client| client.get_metrics().refusal_count).sum::<u64>();
         let send_commit = async |index: usize| {
             let database = clients[index % clients.len()].get_database(DATABASE_NAME);
             let add_value =
                 |bundle: BundleBuilder, index| bundle.set_value(key![index], vec![7_u8; value_bytes]);
             expect_commit(database.commit((0..value_count).fold(BundleBuilder::new(), add_value)).await);
         };
-        let refusal_count = count_refusals();
         stall_disks(2000).await;
         let end_pause = async {
             sleep(Duration::from_secs(2)).await;
             stall_disks(0).await;
         };
         tokio::join!(join_all((0..commit_count).map(send_commit)), end_pause);
-        assert!(count_refusals() > refusal_count, "{commit_count} commits fit the memory");
+        assert!(count_refusals() > 0, "{commit_count} commits fit the memory");
     }
 }
