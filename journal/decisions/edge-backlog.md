@@ -59,3 +59,46 @@ It stays, for that gain. A flow with a backlog is not hedged.
 
 An earlier attempt only let filtered streams use shared pages after their first one. It moved 389 to 798 MB, because the first page was private and the streams drifted apart while each tested every event.
 
+**The share of the event loops** (`feed_share.rs`) has no proven gain yet. In `subscribers-step`, alternating runs had a hot p99 of 7,844 and 5,116 ms without it, and 5,865 and 5,169 with it.
+The neighbors had 1,055 and 160 against 620 and 563. A unit test shows that it bounds deliveries to a fifth of a busy loop.
+
+## The scenarios
+
+Each cell is one run, and names the unanswered requests, the hot tenant's p99 and the neighbors' p99. The host's load average was 20 to 50 in the middle column and about 90 in the last.
+The release's figures are the study's medians, except for `cluster-overload`, which alternated with the middle column. The last column has the leader's credits, but not the later rules for elections and transfers.
+
+| Scenario | Limits | `a86b05b0` | The SDK's backlog alone | With credits |
+|---|---|---|---|---|
+| `hot-step` | 3,000; 120 | 66,618; 695; 100 | 0; **4,497; 155** | 0; 2,109; 120 |
+| The same, 200 clients per region | | | 0; **6,046; 970** | 0; **3,377; 179** |
+| `read-step` | 3,000; 150 | 30,111; 1,716; 166 | 0; 846; 82 | Not run |
+| `pause-at-peak` | 400; 80 | 39,847; 1,644; 73 | 0; **3,451; 126** | Not run |
+| `kill-at-peak` | 500; 130 | 22,416; 924; 73 | 0; **3,576; 167** | Not run |
+| `frozen-leader` | 1,200; 300 | 8,036 to 15,525 unanswered | 0; **3,410**; 93 | Not run |
+| `starved-leader` | 1,600; 180 | 18,239; 1,089; 125 | **11,083** (the wrong guess above); **5,935; 197** | Not run |
+| `moving-hot-spot` | 600; 100 | 11,577; 790; 80 | 0; **2,050; 134** | 0; **699; 115** |
+| `noisy-nodes` | 400; 300 | 0; 326; 275 | 0; **854; 324** | Not run |
+| `subscribers-step` | 2,000; 200 | 37,301; 3,527; 706 | 0; **5,169; 563** | 0; **9,331; 576** |
+| `cluster-overload`: completed per s; the neighbors' unanswered and p99; duplicates | 0; 1,000; 3% | 29,791; 4,257; 4,895; 42% | 33,279; 0; **2,159; 4%** | 28,550; 0; **2,314; 6%** |
+
+Each of the four scenarios with a fault of the leader changed the leader, whose cold cache causes most of their latency.
+
+`hot-step` through other clients ran with credits, `--rate-factor 2 --node-core-count 4`. That was a step to 2.1 times the capacity instead of 1.5, and the generators of two rows were late, so these runs do not test the limits.
+
+| Client | Unanswered, hot and neighbors | p99 | Generator's delay, p99 |
+|---|---|---|---|
+| TypeScript SDK | 0, 0 | 6,671; 466 | 1,649 |
+| Plain HTTP | 3,713, 28, after a change of the leader and with waits near the gateway's 10 s. Without credits: 29,269, 0 | 8,971; 913 | 80 |
+| Stock Deno client | 0, 0 | 9,575; 4,097 | 1,177 |
+
+Mixed versions ran once each on two cores, at `--rate-factor 0.4`, where the release alone left 25,679 unanswered. The release's SDK on new nodes left none, with 22% duplicates. The new SDK on the release's nodes left none, with 3%.
+
+## What remains
+
+1. Run all scenarios three times on a quiet host, alternating with the release, and the other clients at `--rate-factor 1.4`, also for `cluster-overload`. Then give `docs/performance.md` their table.
+2. `cluster-overload`: the neighbors' busiest databases exceed an equal share, and the first 3 s overshoot. A client target of 150 ms, with a smaller initial window, gave a p99 of 1,883 against 2,314 ms and a median of 190 against 460 (with a doubled
+   decrease and a slower baseline), and before credits 2,288 against 3,959 (without hedging). Those were single runs, and its cost in `hot-step` is unknown, so the target is still 300 ms.
+3. `subscribers-step`: the hot leader fell from 14,000 to 2,000 to 4,000 commits/s once keys began to expire and subscribers left the window. First run it without subscribers, to separate the two.
+   A page from the shard costs its read and its decoding too, on other threads, which the share does not charge. If the share still shows no gain, delete it.
+4. The simulator runs the service in `scenarios/gateways.rs`, but not in its random runs, so no planted bug covers it. The SDK's backlog has only its own model.
+5. A burst beyond a gateway's memory is still refused to HTTP/2 and batch clients without an SDK, and a burst at the start of an outage can still take the memory of large requests.
