@@ -84,8 +84,6 @@ pub struct MoveDriver {
 pub struct BlockedMove {
     /// Its target.
     pub target: ShardId,
-    /// The refusal.
-    pub cause: String,
     /// The size that the target had taken.
     pub copied_bytes: u64,
     time_us: u64,
@@ -323,8 +321,8 @@ impl MoveDriver {
                 && cause.reason == UnknownReason::DiskFull
             {
                 tracing::warn!(?route, generation, %cause, "aborting a move that would fill a disk");
-                let (cause, time_us) = (cause.message.clone(), self.read_time_us());
-                let blocked_move = BlockedMove { target: target.shard, cause, copied_bytes, time_us };
+                let time_us = self.read_time_us();
+                let blocked_move = BlockedMove { target: target.shard, copied_bytes, time_us };
                 self.blocked_moves.lock().insert(route.database, blocked_move);
                 self.abort_move(assignment).await?;
             }

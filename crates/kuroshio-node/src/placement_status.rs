@@ -71,11 +71,11 @@ impl Node {
             reason: obstacle.reason.clone(),
             missing_bytes: obstacle.missing_bytes,
         });
-        reports.chain(self.list_blocked_move_reports()).collect()
+        reports.chain(self.list_blocked_move_reports(topology)).collect()
     }
 
     /// Describes the moves from this node's shards that were aborted for lack of space, whoever has requested them.
-    fn list_blocked_move_reports(&self) -> Vec<ObstacleReport> {
+    fn list_blocked_move_reports(&self, topology: &Topology) -> Vec<ObstacleReport> {
         let moves = self.move_driver.get().map(MoveDriver::list_blocked_moves).unwrap_or_default();
         let names = self.get_catalog().find_database_names(&Vec::from_iter(moves.keys().copied()));
         let loads = self.activity.get_database_loads();
@@ -83,11 +83,14 @@ impl Node {
             // Without a sample, the database has been deleted or has left.
             let stored_bytes =
                 loads.samples.iter().find(|sample| sample.database == database)?.get_stored_bytes();
-            let BlockedMove { target, cause, copied_bytes, .. } = &moves[&database];
+            let BlockedMove { target, copied_bytes, .. } = &moves[&database];
+            let region = topology.get_region_name(target.get_region());
             Some(ObstacleReport {
                 task: Task::Move.get_name().into(),
                 subject: format!("database {name:?}"),
-                reason: format!("it was aborted on its way to shard {target}, because {cause}"),
+                reason: format!(
+                    "a disk of the source, or of the target in region {region}, is near its reserve"
+                ),
                 missing_bytes: stored_bytes.saturating_sub(*copied_bytes),
             })
         });

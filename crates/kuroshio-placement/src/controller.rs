@@ -17,7 +17,8 @@ use super::hysteresis::{Condition, Hysteresis};
 use super::inventory::Inventory;
 use super::liveness::Liveness;
 use super::planner::{
-    Observation, Plan, list_foreign_shards, list_sealed_shards, plan_round, requires_remote_reports,
+    Observation, Plan, limit_projections, list_foreign_shards, list_sealed_shards, plan_round,
+    requires_remote_reports,
 };
 use super::shard_ids::allocate_index;
 
@@ -166,6 +167,7 @@ impl Placement<'_> {
         }
         // A node that has started on an old disk may lead before its topology has the later nodes.
         observation.reports.retain(|node, _| topology.nodes.contains_key(node));
+        limit_projections(region, &mut observation.reports);
         Ok(Some(observation))
     }
 

@@ -90,12 +90,13 @@ impl<'a> Planner<'a> {
                 continue;
             }
             let size_bytes = self.get_weights(shard.id).projected_bytes;
-            let get_max_fill =
-                |node| self.compute_fill(node, size_bytes).max(self.compute_fill(source, -size_bytes));
+            let get_max_fill = |node| {
+                self.compute_interim_fill(node, size_bytes).max(self.compute_fill(source, -size_bytes))
+            };
             let mut targets = self.list_balance_targets(shard, source);
             targets.retain(|&node| is_full || get_max_fill(node) <= source_fill - MIN_FILL_GAIN);
             targets.sort_by(|&a, &b| {
-                self.compute_fill(a, size_bytes).total_cmp(&self.compute_fill(b, size_bytes))
+                self.compute_interim_fill(a, size_bytes).total_cmp(&self.compute_interim_fill(b, size_bytes))
             });
             if let Some(&target) = targets.first() {
                 reliefs.push((
@@ -188,7 +189,7 @@ impl<'a> Planner<'a> {
                     (zone == planner.zones[&source]
                         || shard.members.iter().all(|member| planner.zones[member] != zone))
                         && planner.improves_balance(source, target, weights, |load| load.replica_weight)
-                        && planner.compute_fill(target, weights.projected_bytes)
+                        && planner.compute_interim_fill(target, weights.projected_bytes)
                             <= planner.mean_fill + FILL_TOLERANCE
                 };
                 let max_load =

@@ -37,7 +37,7 @@ use kuroshio_proto::{NodeId, RegionId, ShardId, ShardOperation, ShardStatus, is_
 use self::databases::has_dominant_database;
 use self::replicas::Transfer;
 use self::shared_shards::has_region_shard_shortage;
-pub(super) use self::space::Size;
+pub(super) use self::space::{Size, limit_projections};
 use super::hysteresis::{Condition, Hysteresis};
 use super::inventory::Inventory;
 use super::report::{NodeReport, ShardReport};
@@ -252,7 +252,7 @@ struct NodeLoad {
     projected_bytes: f64,
     /// Like `projected_bytes`, but a shared shard counts as at least the mean one, to which a new one soon grows.
     expected_bytes: f64,
-    /// The projected size of the replicas that the node keeps until their replacements are complete.
+    /// The projected size of the replicas that the node keeps until their replacements are complete, and its garbage.
     departing_bytes: f64,
 }
 
@@ -286,6 +286,8 @@ struct Planner<'a> {
     departing_nodes: BTreeSet<NodeId>,
     /// The nodes that are too full, and that no move of a replica helps.
     unrelieved_nodes: BTreeSet<NodeId>,
+    /// The healthy shards that lack a failure domain, because its nodes have too little space.
+    unspread_shards: BTreeSet<ShardId>,
     /// The shards that have a leader, no pending work and no change in this round.
     changeable_shards: BTreeSet<ShardId>,
     /// The index of the region's last shard. The next ones are provisional, and the controller replaces them.
@@ -330,6 +332,7 @@ impl<'a> Planner<'a> {
                 .flat_map(|shard| shard.departing_nodes.clone())
                 .collect(),
             unrelieved_nodes: BTreeSet::new(),
+            unspread_shards: BTreeSet::new(),
             changeable_shards: BTreeSet::new(),
             last_shard_index: topology
                 .iter_region_shards(region)
@@ -346,6 +349,7 @@ impl<'a> Planner<'a> {
         for shard in topology.shards.values() {
             planner.add_load(shard, 1);
         }
+        planner.count_garbage();
         planner.mean_fill = planner.compute_mean_fill();
         planner
     }

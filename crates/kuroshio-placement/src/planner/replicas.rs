@@ -5,9 +5,10 @@
 use kuroshio_catalog::{ShardRecord, ShardState};
 use kuroshio_proto::{NodeId, ShardId, ShardStatus};
 
-use super::Planner;
 use super::space::FILL_TOLERANCE;
+use super::{Planner, has_avoidable_deficit};
 use crate::hysteresis::{Attempt, Condition};
+use crate::status::{Subject, Task};
 
 /// The shards that a leader and another node should have in common. Their messages share packets, but each further one is a
 /// source less for the repair of either node.
@@ -191,6 +192,20 @@ impl Planner<'_> {
             && shard.members.iter().all(|node| status.healthy_nodes.contains(node))
     }
 
+    /// Reports the space that the nodes outside the zones of `shard` lack for a replica.
+    fn report_unspread_shard(&mut self, shard: &ShardRecord) {
+        let nodes = self.iter_eligible_nodes(shard, &shard.members);
+        let nodes =
+            nodes.filter(|node| shard.members.iter().all(|member| self.zones[member] != self.zones[node]));
+        if let Some(missing_bytes @ 1..) =
+            nodes.map(|node| self.compute_replica_shortfall(node, shard.id)).min()
+        {
+            self.unspread_shards.insert(shard.id);
+            let reason = "no node in a further failure domain has the disk space".into();
+            self.report_obstacle(Task::Balance, Subject::Shard(shard.id), reason, missing_bytes);
+        }
+    }
+
     /// Moves replicas out of a shared zone or region once a better one is available.
     pub(super) fn improve_spread(&mut self) {
         for (shard, status) in self.list_changeable_shards() {
@@ -211,6 +226,12 @@ impl Planner<'_> {
             });
             // Among equals this is the last member, so that the leader stays.
             let improvement = improvements.max_by_key(|&(cost, ..)| cost);
+            if improvement.is_none()
+                && Self::is_fully_healthy(shard, status)
+                && has_avoidable_deficit(self.topology, shard)
+            {
+                self.report_unspread_shard(shard);
+            }
             if let Some((_, member, candidates)) =
                 improvement.filter(|_| Self::is_fully_healthy(shard, status))
             {

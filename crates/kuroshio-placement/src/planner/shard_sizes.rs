@@ -118,6 +118,18 @@ impl<'a> Planner<'a> {
         Some(Departures { source, databases, is_optional })
     }
 
+    /// Returns half of `source`, whose replica fits on no node of the failure domain that it lacks. Each node there may still
+    /// have space for a part.
+    fn plan_halving(&self, source: &'a ShardRecord) -> Option<Departures<'a>> {
+        let report = self.observation.get_shard_report(source.id)?;
+        let mut excess_bytes = self.get_shard_limit_bytes(source).map(|_| report.projected_bytes / 2)?;
+        let databases = self.list_movable_databases(source, report).into_iter().take_while(|(_, size)| {
+            let remaining_bytes = excess_bytes.saturating_sub(size.projected_bytes);
+            std::mem::replace(&mut excess_bytes, remaining_bytes) > 0
+        });
+        Some(Departures { source, databases: databases.collect(), is_optional: false })
+    }
+
     /// Returns the databases and tombstones on the vacant or dedicated `shard` that belong on a shared one.
     fn list_misplaced_databases(&self, shard: &ShardRecord) -> Vec<(&'a DatabaseRecord, Size)> {
         let records = self.observation.databases.records.values().filter(|record| {
@@ -136,6 +148,9 @@ impl<'a> Planner<'a> {
         for source in self.iter_shards().filter(|shard| shard.survive == survive) {
             let is_settled = self.confirm_settled_shard(source.id);
             departures.extend(match source.purpose {
+                ShardPurpose::Shared if is_settled && self.unspread_shards.contains(&source.id) => {
+                    self.plan_halving(source)
+                }
                 _ if !is_settled || !self.is_ready_for_move(source.id) => None,
                 ShardPurpose::Catalog => None,
                 ShardPurpose::Shared => self.plan_excess_departures(source),
@@ -155,8 +170,7 @@ impl<'a> Planner<'a> {
 
     /// Returns the amount by which the fullest member of `shard` would exceed the mean fill with `added_bytes`.
     fn compute_excess_fill(&self, shard: &ShardRecord, added_bytes: u64) -> f64 {
-        let get_fill =
-            |node| self.compute_interim_fill(node) + added_bytes as f64 / self.get_usable_bytes(node);
+        let get_fill = |node| self.compute_interim_fill(node, added_bytes as f64);
         self.iter_local_members(shard).map(get_fill).fold(0.0, f64::max) - self.mean_fill
     }
 
@@ -188,7 +202,7 @@ impl<'a> Planner<'a> {
         let mut unassigned_databases = Vec::new();
         for Departures { source, databases, is_optional } in departures {
             // An optional source may have become a target.
-            if !self.is_at_rest(source.id) {
+            if !self.changeable_shards.contains(&source.id) {
                 continue;
             }
             let mut previous_index = None;

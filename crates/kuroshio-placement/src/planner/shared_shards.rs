@@ -193,7 +193,7 @@ impl<'a> Planner<'a> {
         let shard = &self.topology.shards[&shard];
         let members = self
             .iter_local_members(shard)
-            .map(|node| (node, self.compute_interim_fill(node), self.get_usable_bytes(node)));
+            .map(|node| (node, self.compute_interim_fill(node, 0.0), self.get_usable_bytes(node)));
         let max_bytes = self
             .get_shard_limit_bytes(shard)
             .map_or(f64::INFINITY, |limit_bytes| ROOM_FRACTION * limit_bytes as f64);

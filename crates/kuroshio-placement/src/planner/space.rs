@@ -2,23 +2,28 @@
 //!
 //! Whether a copy *fits* depends on a node's measured spare bytes. Where it is *best* depends on the node's **fill**: the
 //! projected size of its shards, with every planned change, as a fraction of its usable space. Neither garbage nor an
-//! unfinished copy affects a fill, so no decision is repeated while the disks lag behind it.
+//! unfinished copy affects a fill, so no decision is repeated while the disks lag behind it. But a node receives data by its
+//! *interim* fill, which includes what it has yet to free.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kuroshio_catalog::{DatabaseRecord, ShardRecord};
-use kuroshio_proto::{NodeId, Route, ShardId};
+use kuroshio_catalog::{DatabaseRecord, REPLICA_COUNT, ShardRecord};
+use kuroshio_proto::{NodeId, RegionId, Route, ShardId};
 
 use super::Planner;
 use crate::compute_shard_limit_bytes;
 use crate::hysteresis::Condition;
+use crate::report::{NodeReport, ShardReport};
 
 /// The excess of a node's fill over the region's mean from which it gives replicas away, and receives no optional data.
 pub(super) const FILL_TOLERANCE: f64 = 0.04;
 /// The ratio of a copy's size to what it needs in addition, for its log and its unfinished compactions.
 const COPY_MARGIN_DIVISOR: u64 = 8;
-/// The ratio of its limit to the projected growth from which a shard counts as growing.
+/// The ratio of its size, or of half its limit if that is more, to the projected growth from which a shard counts as growing.
 const GROWTH_DIVISOR: u64 = 10;
+/// The mean fill beyond which no growth is projected, except the least ratio of the projected size to the present one.
+const MAX_PROJECTED_FILL: f64 = 0.85;
+const MIN_PROJECTION_FACTOR: f64 = 1.2;
 /// The spare space below which a target's leader refuses a move.
 const MOVE_MARGIN_BYTES: u64 = 128 << 20;
 
@@ -42,7 +47,56 @@ pub(super) fn add_copy_margin(size_bytes: u64) -> u64 {
     size_bytes + size_bytes / COPY_MARGIN_DIVISOR
 }
 
+/// Scales the projected growth in the `reports` of `region` down to what its disks can take. A quick load ends there at the latest.
+pub(crate) fn limit_projections(region: RegionId, reports: &mut BTreeMap<NodeId, NodeReport>) {
+    let iter_reports =
+        || reports.iter().filter(|(node, _)| node.get_region() == region).map(|(_, report)| report);
+    let Some(usable_bytes) =
+        iter_reports().map(|report| Some(report.capacity?.usable_bytes as f64)).sum::<Option<f64>>()
+    else {
+        return;
+    };
+    let sum_replicas = |select: fn(&ShardReport) -> u64| {
+        REPLICA_COUNT as f64
+            * iter_reports().flat_map(|report| report.shards.values()).map(select).sum::<u64>() as f64
+    };
+    let (disk_bytes, projected_bytes) =
+        (sum_replicas(|shard| shard.disk_bytes), sum_replicas(|shard| shard.projected_bytes));
+    let max_bytes = (MAX_PROJECTED_FILL * usable_bytes).max(MIN_PROJECTION_FACTOR * disk_bytes);
+    if projected_bytes <= max_bytes {
+        return;
+    }
+    let factor = (max_bytes - disk_bytes) / (projected_bytes - disk_bytes);
+    let scale_growth = |disk_bytes: u64, projected_bytes: &mut u64| {
+        *projected_bytes = disk_bytes + (factor * projected_bytes.saturating_sub(disk_bytes) as f64) as u64;
+    };
+    for shard in reports.values_mut().flat_map(|report| report.shards.values_mut()) {
+        scale_growth(shard.disk_bytes, &mut shard.projected_bytes);
+        shard.databases.iter_mut().for_each(|load| scale_growth(load.disk_bytes, &mut load.projected_bytes));
+    }
+}
+
 impl Planner<'_> {
+    /// Counts the garbage of each node, as far as it exceeds the mean, as space that is yet to be freed.
+    pub(super) fn count_garbage(&mut self) {
+        let measure_garbage = |node: NodeId| {
+            let report = &self.observation.reports[&node];
+            let sizes = report
+                .replicas
+                .iter()
+                .map(|(&shard, replica)| replica.size_bytes.min(self.get_shard_size(shard).disk_bytes));
+            let usable_bytes = report.capacity?.usable_bytes;
+            let garbage_bytes = usable_bytes.saturating_sub(report.spare_bytes.saturating_add(sizes.sum()));
+            Some((node, garbage_bytes as f64 / usable_bytes.max(1) as f64))
+        };
+        let fills = Vec::from_iter(self.iter_available_nodes().filter_map(measure_garbage));
+        let mean_fill = fills.iter().map(|(_, fill)| fill).sum::<f64>() / fills.len() as f64;
+        for (node, fill) in fills {
+            let garbage_bytes = (fill - mean_fill).max(0.0) * self.get_usable_bytes(node);
+            self.loads.entry(node).or_default().departing_bytes += garbage_bytes;
+        }
+    }
+
     /// Remembers the size of each shard: from its leader, or else from its largest replica.
     pub(super) fn record_shard_sizes(&mut self) {
         let (sizes, observation) = (&mut self.hysteresis.shard_sizes, self.observation);
@@ -93,7 +147,7 @@ impl Planner<'_> {
         let size = self.get_shard_size(shard.id);
         let growth_bytes = size.projected_bytes.saturating_sub(size.disk_bytes);
         self.get_shard_limit_bytes(shard)
-            .is_some_and(|limit_bytes| growth_bytes > limit_bytes / GROWTH_DIVISOR)
+            .is_some_and(|limit_bytes| growth_bytes > size.disk_bytes.max(limit_bytes / 2) / GROWTH_DIVISOR)
     }
 
     /// Returns the space that the shards of `node` have and may still take.
@@ -116,9 +170,9 @@ impl Planner<'_> {
         (load.expected_bytes + load.departing_bytes + added_bytes) / self.get_usable_bytes(node)
     }
 
-    /// Returns the fill of `node` until its replicas have left.
-    pub(super) fn compute_interim_fill(&self, node: NodeId) -> f64 {
-        self.compute_fill(node, self.loads[&node].departing_bytes)
+    /// Returns the fill of `node` until its replicas have left and its garbage is collected.
+    pub(super) fn compute_interim_fill(&self, node: NodeId, added_bytes: f64) -> f64 {
+        self.compute_fill(node, self.loads[&node].departing_bytes + added_bytes)
     }
 
     /// Returns the mean fill of the region's available nodes, without the databases that are moving.

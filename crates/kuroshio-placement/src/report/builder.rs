@@ -15,8 +15,8 @@ const MAX_DATABASE_COUNT: usize = 64;
 const MAX_TOTAL_DATABASE_COUNT: usize = 512;
 /// The weight of the latest sample in a shard's cost, and in a database's rate of growth.
 const SMOOTHING_FACTOR: f64 = 0.25;
-/// The time for which a database is expected to keep growing, in balance delays.
-const GROWTH_DELAY_COUNT: f64 = 5.0;
+/// The time for which a database is expected to keep growing, in intervals.
+const GROWTH_INTERVAL_COUNT: f64 = 150.0;
 /// The most that a database is expected to grow, as a multiple of its size. So a short burst projects little.
 const MAX_GROWTH_FACTOR: f64 = 2.0;
 /// The share of the presumed garbage that counts as data again with each sample, because the store has kept it.
@@ -130,7 +130,7 @@ fn build_shard_report(
         (load.database, (load.size_bytes, bytes_per_s))
     });
     let history = ShardHistory { cost, measured_bytes, live_bytes, stored_bytes, databases: rates.collect() };
-    let horizon_s = GROWTH_DELAY_COUNT * f64::from(config.balance_delay_ms) / 1000.0;
+    let horizon_s = GROWTH_INTERVAL_COUNT * f64::from(config.interval_ms) / 1000.0;
     let project_growth_bytes = |&(size_bytes, bytes_per_s): &(u64, f64)| {
         let max_bytes = MAX_GROWTH_FACTOR * size_bytes as f64;
         disk_ratio * (bytes_per_s * horizon_s).clamp(-max_bytes, max_bytes)

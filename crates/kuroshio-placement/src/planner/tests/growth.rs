@@ -187,6 +187,25 @@ fn small_zone_causes_no_flood_of_shards_and_its_excess_is_reported() {
     model.run_until_stable();
     assert!(measure_largest_shard_bytes(&model) <= LIMIT_BYTES && model.count_shared_shards() <= 20);
     let subjects =
-        Vec::from_iter(model.status.obstacles.iter().map(|obstacle| (obstacle.task, obstacle.subject)));
-    assert_eq!(subjects, [2, 5].map(|index| (Task::Balance, Subject::Node(NodeId(index)))));
+        BTreeSet::from_iter(model.status.obstacles.iter().map(|obstacle| (obstacle.task, obstacle.subject)));
+    assert_eq!(subjects, [2, 5].map(|index| (Task::Balance, Subject::Node(NodeId(index)))).into());
+}
+
+#[test]
+fn node_receives_no_replica_for_balance_until_it_has_collected_its_garbage() {
+    let mut model = create_loaded_region(9, 0.4);
+    let node = model.add_node("zone-0", 1);
+    model.garbage_bytes.insert(node, DISK_BYTES / 2);
+    model.run_until_stable();
+    assert_eq!(model.count_replicas(node), 0);
+    model.garbage_bytes.clear();
+    model.run_until_stable();
+    assert!(model.count_replicas(node) >= 3);
+}
+
+#[test]
+fn very_quick_load_founds_no_more_shards_than_the_disks_can_fill() {
+    let (mut model, sizes_bytes) = create_databases(18, 1_000, 0.5, 0.6);
+    load_databases(&mut model, &sizes_bytes, 100);
+    assert!(model.count_shared_shards() <= 4 * 18, "{} shards", model.count_shared_shards());
 }

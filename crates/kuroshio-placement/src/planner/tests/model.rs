@@ -42,6 +42,8 @@ pub(super) struct Model {
     pub moved_bytes: BTreeMap<ShardId, u64>,
     /// The replicas that nodes have kept although they are no members.
     pub retained_replicas: BTreeMap<(ShardId, NodeId), ReplicaSample>,
+    /// The space that deleted data still takes on each node.
+    pub garbage_bytes: BTreeMap<NodeId, u64>,
     pub status: PlacementStatus,
     pub total_moved_bytes: u64,
     /// Whether the reports have no shards, as just after changes of their leaders.
@@ -82,6 +84,7 @@ impl Model {
             copied_bytes: BTreeMap::new(),
             moved_bytes: BTreeMap::new(),
             retained_replicas: BTreeMap::new(),
+            garbage_bytes: BTreeMap::new(),
             status: PlacementStatus::default(),
             total_moved_bytes: 0,
             omits_shard_reports: false,
@@ -279,6 +282,7 @@ impl Model {
         if observation.has_remote_reports {
             self.add_reports(&mut observation, |node| node.get_region() != self.region);
         }
+        limit_projections(self.region, &mut observation.reports);
         observation
     }
 
@@ -297,7 +301,11 @@ impl Model {
             let used_cores = if self.saturated_nodes.contains(&node) { 0.9 } else { 0.3 };
             let usable_bytes = self.capacities_bytes.get(&node).copied().unwrap_or(self.disk_bytes / 10 * 9);
             let mut replicas = self.list_replicas(node);
-            let used_bytes = replicas.values().map(|replica| replica.size_bytes).sum();
+            let used_bytes = replicas
+                .values()
+                .map(|replica| replica.size_bytes)
+                .chain(self.garbage_bytes.get(&node).copied())
+                .sum();
             let spare_bytes =
                 if self.full_nodes.contains(&node) { 0 } else { usable_bytes.saturating_sub(used_bytes) };
             let has_capacity = self.topology.cluster_version.active >= ProtocolVersion::V9;

@@ -14,7 +14,7 @@ fn stop_zone(model: &mut Model) {
 
 #[test]
 fn any_of_18_nodes_at_70_percent_is_repaired_by_many_receivers() {
-    for index in [0, 4, 8, 17] {
+    for index in [0, 2, 4, 7, 8, 12, 15, 17] {
         let mut model = create_loaded_region(18, 0.7);
         model.round_copy_bytes = 2 * (32 << 20);
         model.stopped_nodes.insert(NodeId(index));
