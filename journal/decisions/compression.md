@@ -54,6 +54,8 @@ The first row had its large rows in blob files, and the others were ingested. Wi
 The first attempt bounded compactions by smaller memtables, 4 MiB on a disk of 768 MiB. `abandoned_snapshot_does_not_flush_without_space` then failed, because a few entries started a flush on a full disk.
 So the memtables follow the memory, and the number of files in level 0 follows the disk.
 
+A collection of blob files rewrote up to 1 GiB, which raised a disk of 1,900 MiB by 25 to 35 points meanwhile. It now rewrites a 32nd of the disk, or an eighth of the blobs if that is more.
+
 Two tests of full disks waited for space that their constant values no longer took. They write random bytes now, with the same limits.
 
 ## Open

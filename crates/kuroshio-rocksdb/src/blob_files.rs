@@ -14,6 +14,7 @@ use rocksdb::{AsColumnFamilyRef, AsRawPtr, Cache, LiveFile, Options};
 use crate::RocksStore;
 use crate::error::convert_error;
 use crate::garbage::{GarbageRange, get_file_bounds};
+use crate::level_sizes::LevelSizes;
 use crate::reclamation::{DELETED_RANGE_REWRITE_RATIO, LAST_LEVEL};
 use crate::store::{build_write_options, get_family};
 
@@ -26,8 +27,7 @@ const MIN_COST_BYTES: u64 = 10 << 20;
 /// Every flush creates a file, however small. Each one beyond this count is worth a rewrite of `EXCESS_FILE_BYTES`.
 const EXPECTED_FILE_COUNT: usize = 256;
 const EXCESS_FILE_BYTES: u64 = 4 << 20;
-/// One collection rewrites this size, or this part of all blob files if that is more.
-const MIN_COLLECTION_BYTES: u64 = 1 << 30;
+/// One collection rewrites `LevelSizes::get_collection_bytes`, or this part of all blob files if that is more.
 const COLLECTION_DIVISOR: u64 = 8;
 /// The keys are compacted once the uncounted garbage may exceed this part of the blobs that the tables refer to.
 const UNCOUNTED_GARBAGE_DIVISOR: u64 = 10;
@@ -79,8 +79,8 @@ pub(crate) fn enable_blob_files(options: &mut Options, cache: &Cache) {
 }
 
 /// Returns the most that one collection writes before it removes its input, if the blob files have `blob_bytes`.
-pub(crate) fn compute_collection_bytes(blob_bytes: u64) -> u64 {
-    MIN_COLLECTION_BYTES.max(blob_bytes / COLLECTION_DIVISOR).min(blob_bytes)
+pub(crate) fn compute_collection_bytes(blob_bytes: u64, sizes: LevelSizes) -> u64 {
+    sizes.get_collection_bytes().max(blob_bytes / COLLECTION_DIVISOR).min(blob_bytes)
 }
 
 fn sum_garbage_bytes(files: &[BlobFile]) -> u64 {
@@ -107,6 +107,7 @@ fn select_collection(
     table_bytes: u64,
     deleted_bytes: u64,
     last_series_file: Option<u64>,
+    sizes: LevelSizes,
 ) -> Option<Collection> {
     let compute_deleted_benefit =
         |files| DELETED_RANGE_REWRITE_RATIO * deleted_bytes.min(sum_garbage_bytes(files));
@@ -122,11 +123,11 @@ fn select_collection(
         .max(compute_deleted_benefit(files))
         + EXCESS_FILE_BYTES * files.len().saturating_sub(EXPECTED_FILE_COUNT) as u64;
     (last_series_file.is_some() || benefit_bytes >= cost_bytes)
-        .then(|| Collection { file_count: select_file_count(files, table_bytes), last_series_file })
+        .then(|| Collection { file_count: select_file_count(files, table_bytes, sizes), last_series_file })
 }
 
 /// Returns the number of the oldest `files` whose collection frees most for its cost.
-fn select_file_count(files: &[BlobFile], table_bytes: u64) -> usize {
+fn select_file_count(files: &[BlobFile], table_bytes: u64, sizes: LevelSizes) -> usize {
     let blob_bytes: u64 = files.iter().map(|file| file.size_bytes).sum();
     // Old files without garbage are rewritten too, because a later collection then reaches the ones after them.
     let (mut freed_bytes, mut live_bytes, mut best_count, mut best_ratio) = (0, 0, 1, 0.0);
@@ -134,7 +135,7 @@ fn select_file_count(files: &[BlobFile], table_bytes: u64) -> usize {
         freed_bytes += file.garbage_bytes + EXCESS_FILE_BYTES.saturating_sub(file.size_bytes);
         live_bytes += file.size_bytes - file.garbage_bytes;
         let ratio = freed_bytes as f64 / (MIN_COST_BYTES + table_bytes + live_bytes) as f64;
-        if ratio >= best_ratio && live_bytes <= compute_collection_bytes(blob_bytes) {
+        if ratio >= best_ratio && live_bytes <= compute_collection_bytes(blob_bytes, sizes) {
             (best_count, best_ratio) = (file_count, ratio);
         }
     }
@@ -225,7 +226,7 @@ impl RocksStore {
         let value = self.database.get(LAST_SERIES_FILE_KEY).map_err(convert_error)?;
         let previous_file = (value.map(|value| codec::decode(&value)).transpose())
             .map_err(|error| StorageError::UnsupportedFormat(format!("{LAST_SERIES_FILE_KEY}: {error}")))?;
-        let collection = select_collection(files, table_bytes, deleted_bytes, previous_file);
+        let collection = select_collection(files, table_bytes, deleted_bytes, previous_file, self.sizes);
         let options = build_write_options(false);
         match collection.as_ref().and_then(|collection| collection.last_series_file) {
             last_file if last_file == previous_file => Ok(()),
@@ -277,7 +278,7 @@ mod tests {
             vec![BlobFile { number: 0, size_bytes: 100 << 20, garbage_bytes: garbage_mib << 20 }; file_count]
         };
         let files = Vec::from_iter(groups.iter().flat_map(build_files));
-        select_collection(&files, table_mib << 20, deleted_mib << 20, None)
+        select_collection(&files, table_mib << 20, deleted_mib << 20, None, LevelSizes::new(1 << 30, 1 << 40))
             .map(|collection| collection.file_count)
     }
 
@@ -314,9 +315,12 @@ mod tests {
     #[test]
     fn many_small_files_are_merged() {
         let files = [BlobFile { number: 0, size_bytes: 100_000, garbage_bytes: 0 }; 300];
-        assert_eq!(select_collection(&files[..EXPECTED_FILE_COUNT], 0, 0, None), None);
         assert_eq!(
-            select_collection(&files, 0, 0, None),
+            select_collection(&files[..EXPECTED_FILE_COUNT], 0, 0, None, LevelSizes::new(1 << 30, 1 << 40)),
+            None
+        );
+        assert_eq!(
+            select_collection(&files, 0, 0, None, LevelSizes::new(1 << 30, 1 << 40)),
             Some(Collection { file_count: 300, last_series_file: None })
         );
     }

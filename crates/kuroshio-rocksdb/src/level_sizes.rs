@@ -8,6 +8,8 @@ const MIN_LEVEL_BYTES: u64 = 64 << 20;
 const MIN_LEVEL_ZERO_FILE_COUNT: u64 = 2;
 /// Each compaction of level 0 rewrites the whole base level, because flushes span all keys.
 const MAX_LEVEL_ZERO_FILE_COUNT: u64 = 16;
+const COLLECTION_DISK_DIVISOR: u64 = 32;
+const MAX_COLLECTION_BYTES: u64 = 1 << 30;
 const BASE_LEVEL_FILE_COUNT: u64 = 16;
 
 /// The shape of the tables with leveled compaction.
@@ -17,6 +19,7 @@ pub(crate) struct LevelSizes {
     pub memtable_bytes: u64,
     /// The number of files at which level 0 is compacted.
     level_zero_file_count: u64,
+    disk_bytes: u64,
 }
 
 impl LevelSizes {
@@ -25,7 +28,7 @@ impl LevelSizes {
         let level_bytes = MIN_LEVEL_BYTES.max(disk_bytes / COMPACTION_DISK_DIVISOR / 2);
         let file_count =
             (level_bytes / memtable_bytes).clamp(MIN_LEVEL_ZERO_FILE_COUNT, MAX_LEVEL_ZERO_FILE_COUNT);
-        Self { memtable_bytes, level_zero_file_count: file_count }
+        Self { memtable_bytes, level_zero_file_count: file_count, disk_bytes }
     }
 
     /// Returns the number of files in level 0 of `table`, or of its sorted runs, that starts a compaction.
@@ -46,6 +49,11 @@ impl LevelSizes {
     /// Returns the size of a file of the base level.
     pub fn get_file_bytes(self) -> u64 {
         (self.get_level_bytes() / BASE_LEVEL_FILE_COUNT).max(MIN_LEVEL_BYTES / BASE_LEVEL_FILE_COUNT)
+    }
+
+    /// Returns the size of the blobs that one collection may rewrite, however few the store has.
+    pub fn get_collection_bytes(self) -> u64 {
+        (self.disk_bytes / COLLECTION_DISK_DIVISOR).clamp(MIN_LEVEL_BYTES, MAX_COLLECTION_BYTES)
     }
 
     /// Returns the most that a compaction reads while level 0 has no backlog. One of level 0 also reads the base level, and

@@ -45,7 +45,7 @@ impl RocksStore {
         let blob_bytes = self.get_property(Table::Data, LIVE_BLOB_FILE_SIZE)?;
         let input_bytes: u64 =
             Table::ALL.into_iter().map(|table| self.get_max_input_bytes(table)).sum::<Result<_, _>>()?;
-        Ok(input_bytes + compute_collection_bytes(blob_bytes) + self.estimate_flush_bytes()?)
+        Ok(input_bytes + compute_collection_bytes(blob_bytes, self.sizes) + self.estimate_flush_bytes()?)
     }
 
     /// Returns the size of the unflushed memtables, which exceeds what a flush writes.
