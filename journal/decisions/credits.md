@@ -58,6 +58,21 @@ Simulator, 110 local and 12 remote senders without windows of their own, a timeo
 With 1,000 senders at ten times the capacity and an allowance of 4, the goodput was 0 for 5 s, and the neighbor lost 10 of 180 commits. That case was not repeated with the present allowance of 2.
 Latency is normal again one timeout plus a second after the excess, because a backlog is served or expires in order. A move of the overloaded database ends within 6 s.
 
+On processes, 2 regions of 32 nodes, whose members have 5% of a core each and pause for 2 s at the step. The neighbor got 75 of 75 commits in every run:
+
+| Version | Load | Goodput, of a target of 80% |
+|---|---|---|
+| Credits, with the SDK of `a86b05b0` | 3 times | 110% of a capacity of 1,026/s, which its own ramp probably understated |
+| With the SDK's backlog, two runs | 3 times | 58% of 1,340/s; 84% of an assumed 1,400/s |
+| With shorter turns | 3 times | 97% of an assumed 1,400/s |
+| **As landed** | 3 times; 10 times | **78%** of 1,239/s; **74%** of 1,218/s |
+
+The misses are dips to about 300/s that last 4 to 8 s, with almost no timeouts, so the leader then lacks input. That rate fits the SDKs' smallest window, and the first dips began when their backlog reached its last second.
+The simulator, which has no SDK, shows no dip, also with a timeout of 1 s. The cause was not traced.
+
+Under a normal load of 15,000/s on six one-core nodes, in two alternating runs each, commits took 14.0 ms above the RTT at the median with both versions, and 18.4 to 18.5 against 18.3 to 20.6 ms at p99.
+A transaction took **168 to 177 µs of CPU time against 155 to 163**. The new program had no link-time optimization and contained other changes, so the share of the credits in that is unknown.
+
 On processes, two regions of three one-core nodes (`scripts/measure-overload.py`), with the SDK's new backlog. Times are p99 in ms above the RTT, and only the last row has unanswered calls:
 
 | Scenario | Hot tenant (limit) | Neighbors (limit) |
@@ -81,6 +96,8 @@ The effect on the 915 transfers of a cluster of 54 machines was not measured.
 
 ## What remains
 
+- **The dips on processes.** Log the SDK's window beside the routers' `queued` and `shed` counters.
+- **A saturated leader can take a long job for a stall.** Seed 1176791 did with an earlier form of the credits. It and 2,800 similar seeds pass now, without a fix of that rule.
 - **Liveness as commit progress.** The stall timers still use the replica's clock, which long turns stretch. A rule in real time must exempt a pause of all members, and stalled followers.
 - **Warm followers,** for the hot p99 after a change of leader. The controller also returns a busy leadership to its cold preferred node.
 - **Time in sockets** does not count toward a deadline. That needs the sender's time in each request.
