@@ -160,6 +160,7 @@ fixed bug. [Their index](bugs/README.md) lists every file. See also the [bugs th
 - [The promise check of `cb015e0d`](measurements/promise-check.md)
 - [The check of `019976f9`, and the cost of the fixes since `3fea47d4`](measurements/bug-round-check.md)
 - [The upgrade from `a86b05b0`, and the earlier reproductions, at protocol 9](measurements/reproductions-at-protocol-9.md)
+- [The review of the tests that changed with protocol 9](measurements/changed-tests-of-protocol-9.md)
 - [Where the time goes, and what the fixes cost](measurements/time-use.md)
 - [The main job with its data on 57 machines, and in a region of full size](measurements/full-size-before.md)
 - [The Slice and the Wide region on `a86b05b0` and `6e3204f9`](measurements/slice-and-wide-region.md)

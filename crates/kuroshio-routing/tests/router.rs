@@ -308,7 +308,7 @@ fn request_is_not_hedged_after_a_late_answer() {
     network.submit_request(GATEWAY, 2, false);
     network.run_for_ms(1000);
     assert_eq!(network.get_router(GATEWAY).get_metrics().hedged_count, 0);
-    assert!(network.get_completion_ms(2) < 1500);
+    assert_eq!(network.get_completion_ms(2), 1300);
 }
 
 #[test]

@@ -169,6 +169,7 @@ pub struct History {
     pub(crate) written_deadlines_ms: BTreeMap<u64, BTreeSet<u64>>,
     pub(crate) has_accepted_loss: bool,
     pub(crate) has_failed_fetch: bool,
+    pub(crate) has_cluster_version_8: bool,
 }
 
 impl History {
@@ -212,6 +213,11 @@ impl History {
     /// Records that a fetch from a partition may have failed, which turns its stamped bundle into an empty system bundle.
     pub fn record_failed_fetch(&mut self) {
         self.has_failed_fetch = true;
+    }
+
+    /// Records that the cluster may have had version 8, whose outcomes do not describe a failed patch.
+    pub fn record_cluster_version_8(&mut self) {
+        self.has_cluster_version_8 = true;
     }
 
     /// Sets [`HistoryOptions::clock`], for a caller that knows the bounds only after the last call.

@@ -86,6 +86,7 @@ pub(crate) fn replay_history(
             unclaimed_count,
         ),
         has_used_expiry: history.has_failed_fetch,
+        has_cluster_version_8: history.has_cluster_version_8,
         term: None,
         terms: TermIndex::new(
             &requests,
@@ -222,6 +223,7 @@ struct Replay<'a> {
     latest_start_us: u64,
     /// Until a key has had a deadline or was purged, or a fetch has failed, the server has no cause for a system bundle.
     has_used_expiry: bool,
+    has_cluster_version_8: bool,
     term: Option<u16>,
     terms: TermIndex<'a>,
     summary: Summary,
@@ -299,7 +301,10 @@ impl<'a> Replay<'a> {
         let explanations =
             terms.iter().flat_map(|&term| self.list_explanations(request, Versionstamp { sequence, term }));
         // The request is correct if any one explanation is.
-        let results = explanations.map(|(call, expected)| {
+        let results = explanations.map(|(call, mut expected)| {
+            if self.has_cluster_version_8 && lacks_only_patch_failure(outcome, &expected.outcome) {
+                expected.outcome = outcome.clone();
+            }
             self.check_explanation(call, outcome, &expected.outcome, &expected.writes, event)
                 .map(|()| (call, expected))
         });
@@ -378,7 +383,6 @@ impl<'a> Replay<'a> {
         }
         require!(
             outcome == expected
-                || lacks_only_patch_failure(outcome, expected)
                 || *outcome
                     == erase_values(expected, &self.model.lower_bundle(get_bundle(call)), |index, key| {
                         lacks_value(outcome, index, key)

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use kuroshio_checker::{ClockBounds, Summary};
 use kuroshio_client::{Client, ClientConfig, ClusterFile, CommitOutcome, DatabaseDefinition};
-use kuroshio_proto::{Bundle, RequestError, Unknown, UnknownReason};
+use kuroshio_proto::{Bundle, ProtocolVersion, RequestError, Unknown, UnknownReason};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -57,6 +57,8 @@ pub(crate) struct Run {
     pub(crate) directory: PathBuf,
     pub(crate) database_prefix: String,
     pub(crate) regions: Vec<String>,
+    /// Whether a node reported at least that version before the first request.
+    pub(crate) has_cluster_version_9: bool,
     /// One client per region.
     pub(crate) clients: Vec<Client>,
     /// One client per region that repeats requests before they can be answered, and has a short timeout.
@@ -171,7 +173,11 @@ impl Run {
         if !has_slow_clocks {
             clock_bounds.max_lag_ms = Some(clock_error_ms + MAX_QUORUM_LAG_MS);
         }
+        let http_client = HttpClient::new(file)?;
+        let topology = http_client.fetch_topology().await;
         Ok(Self {
+            has_cluster_version_9: topology
+                .is_ok_and(|topology| topology.cluster_version.active >= ProtocolVersion::V9),
             seed: arguments.seed.unwrap_or_else(rand::random),
             clock,
             clock_bounds,
@@ -182,7 +188,7 @@ impl Run {
             regions: file.regions.clone(),
             clients: connect_clients(2000, 10_000).await?,
             short_timeout_clients: connect_clients(70, 400).await?,
-            http_client: HttpClient::new(file)?,
+            http_client,
             client_processes: ClientProcess::start_processes(&arguments, file, directory).await?,
             application_counts: Mutex::default(),
             stop: CancellationToken::new(),

@@ -192,6 +192,9 @@ impl DatabaseLoad {
     /// database if a later round should reuse its name.
     async fn run_round(self: Arc<Self>, round_end: CancellationToken) -> Option<DeletedDatabase> {
         let (run, database) = (&*self.run, &*self.database);
+        if !run.has_cluster_version_9 {
+            database.lock_history().record_cluster_version_8();
+        }
         let result = async {
             let offer_load = async {
                 tokio::try_join!(

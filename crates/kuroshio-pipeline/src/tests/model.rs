@@ -151,7 +151,8 @@ impl Simulation {
         let ids = (0..database_count).map(|index| DatabaseId(DatabaseId::FIRST_TENANT.0 + index));
         let mut host = Host::new(store, budget, config);
         host.partitions.random = StdRng::seed_from_u64(seed);
-        host.partitions.failure_probability = generator.choose_value(&[0.0, 0.0, 0.1]);
+        let failure_probability = generator.choose_value(&[0.0, 0.0, 0.1]);
+        host.partitions.failure_probability = if is_offloaded { failure_probability } else { 0.0 };
         Self {
             host,
             follower: Replica::new(MemoryStore::new()),

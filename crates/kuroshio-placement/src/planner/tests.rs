@@ -21,11 +21,12 @@ use crate::{Obstacle, Subject, Task};
 #[test]
 fn founding_placement_is_a_fixed_point() {
     for node_counts in [&[1][..], &[2], &[3], &[9], &[3, 3], &[3, 3, 3], &[30, 30, 30, 30]] {
-        assert_eq!(
-            Model::new(node_counts).topology.shards,
-            build_topology(node_counts).shards,
-            "{node_counts:?}"
-        );
+        let expected = build_topology(node_counts);
+        // The controller only publishes the space of its region.
+        let mut actual = Model::new(node_counts).topology;
+        (actual.region_spaces, actual.placement_versions) =
+            (expected.region_spaces.clone(), expected.placement_versions.clone());
+        assert_eq!(actual, expected, "{node_counts:?}");
     }
 }
 

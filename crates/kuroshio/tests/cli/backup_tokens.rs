@@ -412,21 +412,20 @@ async fn stored_token_of_a_concurrent_history_does_not_reach_the_copy() {
 
 #[tokio::test]
 async fn token_issued_after_the_backup_is_kept_after_a_restore_that_has_bound_no_token() {
-    for cluster in <[_; 2]>::from(tokio::join!(start_cluster(), start_cluster())) {
-        let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));
-        push_value(&cluster.create_database("game", REGION).await).await;
-        run_json_command(&cluster, &format!("backup game --to {location}")).await;
-        let issued = issue_token(&client, &["game"], Access::Read).await;
-        client.delete_database("game").await.unwrap();
-        // A restore that is killed after the creation leaves such an unfinished load.
-        let settings = SettingsUpdate { load_id: Some(7), ..SettingsUpdate::default() };
-        client
-            .create_database(DatabaseDefinition { settings, ..DatabaseDefinition::new("game", REGION) })
-            .await
-            .unwrap();
-        assert!(!restore_game(&cluster, &location).await.contains(&issued.record.id));
-        assert!(can_read(&cluster, &issued, "game").await);
-    }
+    let cluster = start_cluster().await;
+    let (client, location) = (cluster.connect_client(REGION).await, build_path(&cluster, "backup"));
+    push_value(&cluster.create_database("game", REGION).await).await;
+    run_json_command(&cluster, &format!("backup game --to {location}")).await;
+    let issued = issue_token(&client, &["game"], Access::Read).await;
+    client.delete_database("game").await.unwrap();
+    // A restore that is killed after the creation leaves such an unfinished load.
+    let settings = SettingsUpdate { load_id: Some(7), ..SettingsUpdate::default() };
+    client
+        .create_database(DatabaseDefinition { settings, ..DatabaseDefinition::new("game", REGION) })
+        .await
+        .unwrap();
+    assert!(!restore_game(&cluster, &location).await.contains(&issued.record.id));
+    assert!(can_read(&cluster, &issued, "game").await);
 }
 
 /// Deletes and restores `game`.

@@ -57,6 +57,22 @@ fn build_corrupt_history(corrupt: impl FnOnce(&mut History)) -> History {
 }
 
 #[test]
+fn failed_patch_may_lack_its_cause_only_at_cluster_version_8() {
+    let mut server = SerialServer::new();
+    let operations = vec![PatchOperation::new("/a", PatchAction::Remove)];
+    server.commit_bundle("a", vec![], vec![Mutation::Patch { key: key!["absent"], operations }]);
+    let mut history = server.close_history(true);
+    check_history(&history).unwrap();
+    let Ok(Response::Outcome(Outcome::NotCommitted(rejection))) = &mut history.calls[0].result else {
+        panic!("calls[0] is not a rejection")
+    };
+    rejection.patch_failure = None;
+    assert_violation(&history, WrongOutcome);
+    history.record_cluster_version_8();
+    check_history(&history).unwrap();
+}
+
+#[test]
 fn generated_histories_pass_and_reach_every_rejection_reason() {
     for seed in 0..10 {
         let (mut server, mut generator) =

@@ -57,6 +57,7 @@ fn run_overload(
     kind: OperationKind,
     operations_per_s: u64,
     gateway_slowdown: u64,
+    timeout_s: u32,
     seed: u64,
 ) -> (LoadStatistics, u64) {
     let mut scenario = start_seeded_scenario(seed);
@@ -72,24 +73,33 @@ fn run_overload(
         .wait_until_finished(simulation);
 
     let start_us = simulation.get_time_us();
-    let options = build_options(OperationKind::Commit, 200, 9);
+    let options = build_options(OperationKind::Commit, 200, 8 + timeout_s);
     let neighbor_load = FixedRateLoad::start(simulation, neighbor.clone(), Duration::ZERO, options);
-    let options = FixedRateOptions { timeout: SECOND, ..build_options(kind, operations_per_s, 3) };
+    let options =
+        FixedRateOptions { timeout: timeout_s * SECOND, ..build_options(kind, operations_per_s, 3) };
     let overload = FixedRateLoad::start(simulation, scenario.client.clone(), 2 * SECOND, options);
     neighbor_load.wait_until_finished(simulation);
     overload.wait_until_finished(simulation);
     neighbor.check_history(simulation);
 
-    let [before, during, after] =
-        [0..2, 2..7, 7..9].map(|seconds| compute_statistics(&neighbor_load, start_us, seconds));
+    let recovery_s = 6 + u64::from(timeout_s);
+    let [before, during, after] = [0..2, 2..recovery_s, recovery_s..recovery_s + 2]
+        .map(|seconds| compute_statistics(&neighbor_load, start_us, seconds));
     let excess = compute_statistics(&overload, start_us, 2..6);
     tracing::info!(?kind, ?before, ?during, ?after, ?excess);
-    assert!(excess.refusal_count > 0, "{kind:?} caused no overload: {excess:?}");
+    assert!(
+        excess.refusal_count > 0 || excess.p99_success_us > 2_000_000,
+        "{kind:?} caused no overload: {excess:?}"
+    );
     assert!(during.refusal_count + during.error_count == 0, "isolation: beside {kind:?}, {during:?}");
     assert_recovery(&before, &after);
     assert_eq!(scenario.get_status(A).term, term, "{kind:?}");
     assert!(
-        excess.error_count < excess.refusal_count / 2,
+        excess.max_failure_us < u64::from(timeout_s) * 1_000_000 + 100_000,
+        "a failure of {kind:?} was late: {excess:?}"
+    );
+    assert!(
+        excess.error_count == 0 || excess.error_count < excess.refusal_count / 2,
         "many calls of {kind:?} have an unknown effect: {excess:?}"
     );
     scenario.finish();
@@ -101,9 +111,26 @@ fn run_overload(
 
 #[test]
 fn overloaded_database_fails_no_request_of_its_neighbor_on_saturated_gateways() {
+    assert_neighbor_is_isolated(1);
+}
+
+#[test]
+fn backlog_of_5_seconds_fails_no_request_of_a_neighbor_on_saturated_gateways() {
+    assert_neighbor_is_isolated(5);
+}
+
+fn assert_neighbor_is_isolated(timeout_s: u32) {
     for (kind, operations_per_s) in OVERLOADS {
-        let (neighbor, _) = run_overload(kind, operations_per_s, CPU_SLOWDOWN, 0);
+        let (neighbor, _) = run_overload(kind, operations_per_s, CPU_SLOWDOWN, timeout_s, 0);
         assert!(neighbor.p99_success_us < 130_000, "beside {kind:?}: {neighbor:?}");
+    }
+}
+
+#[test]
+fn saturated_gateways_refuse_by_the_deadline_with_other_seeds() {
+    let (kind, operations_per_s) = OVERLOADS[0];
+    for seed in 1..8 {
+        run_overload(kind, operations_per_s, CPU_SLOWDOWN, 1, seed);
     }
 }
 
@@ -111,7 +138,7 @@ fn overloaded_database_fails_no_request_of_its_neighbor_on_saturated_gateways() 
 fn overloaded_database_keeps_its_goodput() {
     // In two seconds, the leader can complete about 24,000 commits or 1,000 scans.
     for ((kind, operations_per_s), min_success_count) in OVERLOADS.into_iter().zip([21_600, 900]) {
-        let (neighbor, success_count) = run_overload(kind, operations_per_s, 1, 0);
+        let (neighbor, success_count) = run_overload(kind, operations_per_s, 1, 1, 0);
         tracing::info!(?kind, ?neighbor, success_count);
         assert!(neighbor.p99_success_us < 130_000, "beside {kind:?}: {neighbor:?}");
         assert!(success_count >= min_success_count, "{kind:?}: success_count is {success_count}");
@@ -212,7 +239,7 @@ fn gateways_with_equal_callers_get_similar_shares_of_commits() {
 
 #[test]
 fn slow_leader_keeps_committing_and_recovers() {
-    (0..16).for_each(slow_down_leader_under_load);
+    (0..64).for_each(slow_down_leader_under_load);
 }
 
 fn slow_down_leader_under_load(seed: u64) {

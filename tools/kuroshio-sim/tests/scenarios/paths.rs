@@ -184,7 +184,7 @@ fn commits_leave_a_lossy_path_within_6_seconds_with_other_seeds() {
 
 #[test]
 fn commits_leave_a_lossy_path_within_3_seconds_with_every_seed() {
-    (1..13).for_each(|seed| assert_commits_leave_path(seed, LinkFault::DropPercent(40), 3));
+    (1..50).for_each(|seed| assert_commits_leave_path(seed, LinkFault::DropPercent(40), 3));
 }
 
 #[test]
@@ -274,7 +274,7 @@ fn member_that_is_cut_from_the_other_members_takes_a_short_detour() {
 
 #[test]
 fn member_that_is_cut_from_the_other_members_refuses_no_commit() {
-    (0..16).for_each(|seed| assert_cut_member_commits(seed, 0, u64::MAX));
+    (0..64).for_each(|seed| assert_cut_member_commits(seed, 0, u64::MAX));
 }
 
 /// Commits through `gateway` while the home member `A` is cut from the other members, and its neighbor `B` from
