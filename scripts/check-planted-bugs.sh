@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Shows that the simulator can fail: plants each bug in a copy of the sources, and requires a seed that reports the
-# violation which the patch names. A bug that needs a loss of commits names a package whose tests must fail instead.
+# violation which the patch names. A bug that no seed reaches names a package whose tests must fail instead.
 # The working tree is never modified.
 #
 # Usage: check-planted-bugs.sh [--dry-run] [PATCH...]

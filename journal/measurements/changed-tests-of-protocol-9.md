@@ -13,6 +13,7 @@ Only the corrected tests were run. The other verdicts are from the diff.
 | The pipeline's model | A sixth of the seeds accepted any `unavailable` without having partitions | Only seeds with failing fetches do |
 | `request_is_not_hedged_after_a_late_answer` | An exact time became an upper bound | Exact |
 | `founding_placement_is_a_fixed_point` | It compared only the shards | It compares all but the published space and its version |
+| The planted bug `empty-window-waits-for-credit` | No other bug closed a window for ever | `lost-request-keeps-credit` does, and `credits_of_lost_requests_return` fails with it |
 | A test in `backup_tokens.rs` | It ran the same case twice | Once |
 
 Three lines returned from the limits to the known issues. A delayed UUIDv7 and a hidden proxy give wrong answers for which fixes exist, and a fix of the TTL's third round trip is planned.
@@ -40,4 +41,5 @@ The changelog now states the two guarantees that partitions weaken. Every other 
 - No test has tokens that a restore under version 7 created, although a migration keeps such tokens.
 - The known issue of a rebound token has no test. The deleted script covered only the gateway of `3fea47d4`.
 - The pipeline's model and the simulator kept their numbers of seeds, so fewer of them run without partitions.
+- The simulator's seeds 0 to 999 pass with `lost-request-keeps-credit`, so no audit notices leaked credits.
 - Nothing replaces `refused_reads_count_as_work_up_to_a_limit`.
