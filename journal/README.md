@@ -18,6 +18,7 @@ fixed bug. [Their index](bugs/README.md) lists every file. See also the [bugs th
 - [Where one request waited](decisions/traces.md)
 - [The catalog's tree of peers](decisions/catalog-tree.md)
 - [The catalog](decisions/catalog.md)
+- [Small shards, and placement by disk space](decisions/small-shards.md)
 - [The checkpoint driver and the fetcher](decisions/checkpoint-driver.md)
 - [The time in a node's own request ids](decisions/cluster-clock.md)
 - [Cold reads](decisions/cold-reads.md)

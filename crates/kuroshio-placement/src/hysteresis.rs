@@ -159,7 +159,7 @@ impl Hysteresis {
         copied_bytes: u64,
     ) -> Option<u64> {
         let start = &mut self.transfers.get_mut(&(receiver, shard))?.start;
-        start.take_if(|&mut (_, start_bytes)| copied_bytes < start_bytes.max(1));
+        start.take_if(|&mut (_, start_bytes)| start_bytes == 0 || copied_bytes < start_bytes);
         let &mut (start_ms, start_bytes) = start.get_or_insert((self.now_ms, copied_bytes));
         (1000 * (copied_bytes - start_bytes)).checked_div(self.now_ms - start_ms).filter(|&rate| rate > 0)
     }

@@ -186,13 +186,6 @@ pub struct ReplicaSample {
     pub awaited_founders: Vec<NodeId>,
 }
 
-impl ReplicaSample {
-    /// Returns how much of a shard with `stored_bytes` has arrived.
-    fn estimate_copied_bytes(&self, stored_bytes: u64) -> u64 {
-        self.snapshot_bytes.unwrap_or(if self.last_index > 0 { stored_bytes } else { 0 }).min(stored_bytes)
-    }
-}
-
 /// The size of a node's file system.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskCapacity {

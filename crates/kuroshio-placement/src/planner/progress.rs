@@ -4,6 +4,7 @@ use kuroshio_catalog::{ShardRecord, ShardState};
 use kuroshio_proto::{NodeId, ShardId};
 
 use super::Planner;
+use crate::ReplicaSample;
 use crate::hysteresis::Condition;
 use crate::status::{Obstacle, PlacementStatus, Subject, Task, TransferProgress};
 
@@ -56,9 +57,26 @@ impl Planner<'_> {
         }
     }
 
-    pub(super) fn get_stored_bytes(&self, shard: ShardId) -> u64 {
+    fn get_stored_bytes(&self, shard: ShardId) -> u64 {
         let report = self.observation.get_shard_report(shard);
         report.map_or_else(|| self.get_shard_size(shard).disk_bytes, |report| report.stored_bytes)
+    }
+
+    /// Returns what `node` must still receive of `shard`, up to its stored bytes: the rest of its snapshot, or the entries that
+    /// it lacks if `leader` has all of them.
+    pub(super) fn estimate_remaining_bytes(&self, shard: ShardId, leader: NodeId, node: NodeId) -> u64 {
+        let stored_bytes = self.get_stored_bytes(shard);
+        let [source, replica] = [leader, node].map(|node| self.observation.get_replica(node, shard));
+        match (source, replica) {
+            (_, Some(ReplicaSample { snapshot_bytes: Some(copied_bytes), .. })) => {
+                stored_bytes.saturating_sub(*copied_bytes)
+            }
+            (Some(source), Some(replica)) if replica.last_index >= source.compacted_index.max(1) => {
+                let entry_bytes = source.log_bytes / (source.last_index - source.compacted_index).max(1);
+                stored_bytes.min(entry_bytes * source.last_index.saturating_sub(replica.last_index))
+            }
+            _ => stored_bytes,
+        }
     }
 
     /// Reports a replacement that waits for the end of other transfers.
@@ -77,8 +95,8 @@ impl Planner<'_> {
                 continue;
             }
             let total_bytes = self.get_stored_bytes(shard.id);
-            let replica = self.observation.get_replica(receiver, shard.id);
-            let copied_bytes = replica.map_or(0, |replica| replica.estimate_copied_bytes(total_bytes));
+            let copied_bytes =
+                total_bytes - self.estimate_remaining_bytes(shard.id, transfer.leader, receiver);
             let bytes_per_s = self.hysteresis.measure_transfer_rate(receiver, shard.id, copied_bytes);
             self.status.transfers.push(TransferProgress {
                 task: self.classify_transfer(shard),

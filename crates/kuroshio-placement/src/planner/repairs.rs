@@ -146,15 +146,6 @@ impl Planner<'_> {
         );
     }
 
-    /// Returns the size of the entries that `node` lacks, if it still has its copy of `shard` and the leader has all of them.
-    fn estimate_backlog_bytes(&self, shard: ShardId, leader: NodeId, node: NodeId) -> Option<u64> {
-        let (source, replica) =
-            (self.observation.get_replica(leader, shard)?, self.observation.get_replica(node, shard)?);
-        let entry_bytes = source.log_bytes / (source.last_index - source.compacted_index).max(1);
-        (replica.snapshot_bytes.is_none() && replica.last_index >= source.compacted_index.max(1))
-            .then(|| entry_bytes * source.last_index.saturating_sub(replica.last_index))
-    }
-
     /// Makes a failed node that has returned a member again instead of its replacement among `awaited_nodes`, if it needs fewer
     /// bytes. Returns whether it did.
     pub(super) fn readmit_returned_node(
@@ -164,10 +155,7 @@ impl Planner<'_> {
         awaited_nodes: &[NodeId],
     ) -> bool {
         let (&[replacement], ShardState::Changing) = (awaited_nodes, shard.state) else { return false };
-        let stored_bytes = self.get_stored_bytes(shard.id);
-        let replica = self.observation.get_replica(replacement, shard.id);
-        let remaining_bytes =
-            stored_bytes - replica.map_or(0, |replica| replica.estimate_copied_bytes(stored_bytes));
+        let remaining_bytes = self.estimate_remaining_bytes(shard.id, status.leader, replacement);
         let other_members = list_other_members(shard, Some(replacement));
         let compute_cost = |node| self.compute_domain_cost(shard, node, &other_members);
         let returned_node = shard.departing_nodes.iter().copied().find(|&node| {
@@ -177,9 +165,7 @@ impl Planner<'_> {
                 && !self.is_receiver_in_backoff(node)
                 && self.hysteresis.permits_move(Attempt::Readmission(shard.id, node))
                 && compute_cost(node) <= compute_cost(replacement)
-                && self
-                    .estimate_backlog_bytes(shard.id, status.leader, node)
-                    .is_some_and(|bytes| bytes < remaining_bytes)
+                && self.estimate_remaining_bytes(shard.id, status.leader, node) < remaining_bytes
         });
         let Some(node) = returned_node else { return false };
         let delay_ms = self.config.repair_delay_ms.saturating_mul(READMISSION_BACKOFF_DELAY_COUNT);

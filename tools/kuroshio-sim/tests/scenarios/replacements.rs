@@ -106,11 +106,21 @@ fn founding_is_abandoned_although_no_controller_lasts_for_its_timeout() {
 }
 
 #[test]
-fn node_that_returns_during_its_replacement_is_readmitted_without_a_snapshot() {
+fn node_that_returns_while_its_replacement_gets_a_snapshot_is_readmitted() {
+    assert_readmission(500_000);
+}
+
+#[test]
+fn node_that_returns_while_its_replacement_gets_the_whole_log_is_readmitted() {
+    assert_readmission(3_600_000_000);
+}
+
+/// A flush truncates the log.
+fn assert_readmission(flush_interval_us: u64) {
     let mut config = build_config(6, PlacementConfig { balance_delay_ms: 600_000, ..build_fast_placement() });
     // The copy of the rows takes 50 s.
     (config.replica.max_snapshot_bytes_per_s, config.replica.snapshot_chunk_bytes) = (20_000, 10_000);
-    config.replica.flush_interval_us = 500_000;
+    config.replica.flush_interval_us = flush_interval_us;
     let mut simulation = Simulation::new(config, 0);
     let topology = simulation.wait_until_placed();
     simulation.create_database("first", HOME, Survive::Zone);
