@@ -1,7 +1,7 @@
 # The tests that changed with protocol 9
 
 A model-run review, by a reader who wrote none of the changes, of each existing test, checker rule, audit and planted bug that changed since `a86b05b0`.
-Only the corrected tests were run. The other verdicts are from the diff.
+It ends at `fdae0442`. Only the corrected tests were run, except that of `backup_tokens.rs`. The other verdicts are from the diff.
 
 ## Corrected
 
@@ -17,7 +17,7 @@ Only the corrected tests were run. The other verdicts are from the diff.
 | A test in `backup_tokens.rs` | It ran the same case twice | Once |
 
 Three lines returned from the limits to the known issues. A delayed UUIDv7 and a hidden proxy give wrong answers for which fixes exist, and a fix of the TTL's third round trip is planned.
-The changelog now states the two guarantees that partitions weaken. Every other line that left the known issues is fixed, ended with protocol 7, or is on the limits or upgrades page.
+The changelog now states the two guarantees that partitions weaken, and the lower limit of connections. A shorter text of the guarantees had lost monotonic reads and the unaided recovery, which are back. Every other line that left the known issues is fixed, ended with protocol 7, or is on the limits or upgrades page.
 
 ## Accepted
 
