@@ -412,6 +412,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A long poll confirmed its empty page at the former home of a moved database](fixed/long-poll-confirms-at-former-home.md)
 - [A cut-off or stopping gateway answered long polls with an empty page](fixed/long-poll-false-empty-page.md)
 - [After several failovers, a long poll overran `wait_ms` and ended as `timeout`](fixed/long-poll-times-out-after-failovers.md)
+- [A long list of a ranked set timed out in a database with partitions](fixed/long-rank-list-times-out-in-partitions.md)
 - [An incomplete database answered lookups](fixed/lookup-during-restore.md)
 - [The TypeScript SDK could not look up the ids `.` and `..`](fixed/lookup-refuses-dot-id.md)
 - [Lookups of a large outcome block the shard while an erasure is unfinished](fixed/lookups-during-erasure-block-shard.md)
@@ -798,6 +799,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 ## Leads
 
 - [Leads on unbounded work](leads-bounded-work.md)
+- [Leads on expressions and partitions](leads-expressions-and-partitions.md)
 - [Leads on final answers and incarnations](leads-finality.md)
 - [Leads about moves after a rollback](leads-moves.md)
 - [Leads on queues and ranked sets](leads-queues.md)

@@ -120,6 +120,11 @@ impl PartitionedSnapshot {
         ignore_missing_base(result)
     }
 
+    /// States that the keys of the next [`Self::plan_fetches`] have values of at most `max_value_bytes`, so that more fit in it.
+    pub fn limit_requested_values(&self, max_value_bytes: usize) {
+        self.base.lock().max_value_bytes = Some(max_value_bytes);
+    }
+
     /// Returns the fetches of what the reads have lacked, with consecutive ids from `first_id`, and an estimate of the most
     /// memory that the task holds once they return. It must follow a [`ReadError::NeedsBase`].
     pub fn plan_fetches(&self, first_id: u64, timeout_ms: u32) -> (Vec<BaseFetch>, usize) {

@@ -11,7 +11,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use kuroshio_admission::ResultLimit;
 use kuroshio_proto::limits::{MAX_MUTATION_COUNT, MAX_READ_RESULT_BYTES, READ_PAGE_BYTES};
-use kuroshio_proto::rank_tree::DamagedSet;
+use kuroshio_proto::rank_tree::{self, DamagedSet};
 use kuroshio_proto::{
     ENTRY_OVERHEAD_BYTES, Entry, FeedPosition, Key, KeyRange, PARTITION_LOAD_ID, RangeRead, RangeResult,
     RangeToken, RankRead, RankResult, ReadRequest, ReadResponse, Response, Unknown, UnknownReason,
@@ -219,6 +219,15 @@ impl CapturedRead {
         snapshot: &PartitionedSnapshot,
         view: StoreView<'_>,
     ) -> Result<(), ReadError> {
+        let has_only_ranks = |execution: &Execution| {
+            (execution.entries.len(), execution.ranges.len()) == (request.keys.len(), request.ranges.len())
+        };
+        if matches!(self.ranks, CapturedRanks::Load(_))
+            || self.suspended.as_deref().is_some_and(has_only_ranks)
+        {
+            // Only the first key of each waiting query can be an ordinary row, under a prefix that has no set.
+            snapshot.limit_requested_values(rank_tree::MAX_ROW_BYTES);
+        }
         let Some(execution) = &self.suspended else { return Ok(()) };
         let keys = request.keys.iter().zip(&self.key_rows).skip(execution.entries.len());
         view.request_records(Section::Rows, keys.filter(|(_, row)| row.is_none()).map(|(key, _)| &key[..]))?;

@@ -421,3 +421,41 @@ fn scans_over_long_runs_of_removed_and_expired_rows_equal_a_map() {
         }
     }
 }
+
+/// The large value raises the bound of all rows, which must not limit the rounds of a ranked set.
+#[test]
+fn long_rank_lists_and_many_rank_queries_take_few_rounds() {
+    let (mut host, member_count) = (start_offloaded_host(), 3000_u32);
+    host.execute_mutations(vec![build_set(key!["large"], limits::MAX_VALUE_BYTES, None)]).unwrap();
+    for start in (0..member_count).step_by(1000) {
+        let build_score = |member: u32| Mutation::SetScore {
+            prefix: key!["board"],
+            member: Member::new(member),
+            score: -i64::from(member),
+            mode: ScoreMode::Set,
+        };
+        host.execute_mutations((start..start + 1000).map(build_score).collect()).unwrap();
+    }
+    host.run_until_idle();
+    let mut read_cold_ranks = |ranks| {
+        host.change_epoch(0);
+        let (response, round_count) =
+            count_rounds(&mut host, Operation::Read(ReadRequest { ranks, ..ReadRequest::default() }));
+        (response.get_read().unwrap().ranks.clone(), round_count)
+    };
+    let build_standing = |member: u32| Standing { score: -i64::from(member), rank: u64::from(member) + 1 };
+
+    let (results, list_round_count) =
+        read_cold_ranks(vec![RankRead::for_ranks(key!["board"], 1, member_count)]);
+    let expected = (0..member_count).map(|member| (Member::new(member), build_standing(member)));
+    assert_eq!(results[0].members, Some(expected.collect()));
+
+    let members = (0..member_count).step_by(10);
+    let queries = members.clone().map(|member| RankRead::for_member(key!["board"], member, None));
+    let (results, query_round_count) = read_cold_ranks(queries.collect());
+    assert!(results.iter().map(|result| result.standing).eq(members.map(build_standing).map(Some)));
+    assert!(
+        list_round_count <= 12 && query_round_count <= 40,
+        "list_round_count is {list_round_count}, and query_round_count is {query_round_count}"
+    );
+}

@@ -62,6 +62,7 @@ impl<E: From<DamagedSet>, F: FnMut(&[u8]) -> Result<Option<Value>, E>> RankTree<
     }
 
     /// Moves the start of `ranks` to `members`, as far as it lies under `node`, whose first member has `first_rank`.
+    /// It continues after the error of a child, so that one attempt names all the children that its caller has to load.
     fn list_members(
         &mut self,
         row: u64,
@@ -83,22 +84,28 @@ impl<E: From<DamagedSet>, F: FnMut(&[u8]) -> Result<Option<Value>, E>> RankTree<
             return Ok(());
         };
         let (branch, counts) = (Branch::new(node)?, self.load_counts(row, node)?);
-        let mut counts = iter_counts(&counts);
+        let (mut counts, mut result) = (iter_counts(&counts), Ok(()));
         for index in 0..branch.0.len() {
             if ranks.is_empty() {
                 break;
             }
             let end_rank = first_rank + counts.next().ok_or(DamagedSet)?.0;
             if ranks.start < end_rank {
-                let child_row = branch.get_child_row(index);
-                let child = require_height(self.load_row(child_row)?, child_height)?;
-                self.list_members(child_row, &child, first_rank, ranks, members)?;
-                if ranks.start != end_rank.min(ranks.end) {
-                    return Err(DamagedSet.into());
-                }
+                let (child_row, next_rank) = (branch.get_child_row(index), end_rank.min(ranks.end));
+                result = result.and(self.load_row(child_row).and_then(|child| {
+                    self.list_members(
+                        child_row,
+                        &require_height(child, child_height)?,
+                        first_rank,
+                        ranks,
+                        members,
+                    )?;
+                    if ranks.start == next_rank { Ok(()) } else { Err(DamagedSet.into()) }
+                }));
+                ranks.start = ranks.start.max(next_rank);
             }
             first_rank = end_rank;
         }
-        Ok(())
+        result
     }
 }

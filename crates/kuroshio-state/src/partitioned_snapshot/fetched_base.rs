@@ -10,6 +10,7 @@ use kuroshio_storage::{Direction, ReadError};
 
 use super::Version;
 use crate::format::layout::Section;
+use crate::format::row_bounds::RowBounds;
 
 /// The rows that a scan requests beyond those that it expects to need.
 const SPARE_ROW_COUNT: usize = 2;
@@ -46,6 +47,8 @@ struct Retained<T> {
 pub(super) struct FetchedBase {
     /// The live rows that the running scan needs, if that is known.
     pub expected_row_count: Option<usize>,
+    /// A bound of the values of `missing_keys`, which may be below that of the database.
+    pub max_value_bytes: Option<usize>,
     /// `None` for a key that is requested.
     values: HashMap<Key, Option<Retained<Option<Bytes>>>>,
     pages: Vec<Retained<Arc<Page>>>,
@@ -114,15 +117,18 @@ impl FetchedBase {
         timeout_ms: u32,
     ) -> (Vec<BaseFetch>, usize) {
         self.release_unused_records();
-        let record_bytes =
-            RECORD_OVERHEAD_BYTES + version.row_bounds.key_bytes + version.row_bounds.value_bytes;
+        let RowBounds { key_bytes, value_bytes } = version.row_bounds;
+        let record_bytes = RECORD_OVERHEAD_BYTES + key_bytes + value_bytes;
+        let point_record_bytes = self.max_value_bytes.take().map_or(record_bytes, |max_bytes| {
+            record_bytes.min(RECORD_OVERHEAD_BYTES + key_bytes + max_bytes)
+        });
         let (mut keys, mut ranges) =
             (std::mem::take(&mut self.missing_keys), std::mem::take(&mut self.missing_ranges));
         // The first key and the first range are always fetched, so that the task advances.
-        for (_, key) in keys.drain(keys.len().min((MAX_ROUND_BYTES / record_bytes).max(1))..) {
+        for (_, key) in keys.drain(keys.len().min((MAX_ROUND_BYTES / point_record_bytes).max(1))..) {
             self.values.remove(&key);
         }
-        let mut round_bytes = keys.len() * record_bytes;
+        let mut round_bytes = keys.len() * point_record_bytes;
         let max_bytes = round_bytes + MAX_ROUND_BYTES;
         ranges.retain(|(_, read)| {
             let has_space = round_bytes < max_bytes;

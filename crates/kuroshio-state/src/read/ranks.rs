@@ -11,8 +11,8 @@ use kuroshio_proto::rank_tree::{DamagedSet, RankTree, build_root_key, build_row_
 use kuroshio_proto::{Key, RankRead, RankResult, Value};
 use kuroshio_storage::{Direction, ReadError};
 
-use super::{LoadTicket, ScanAllowance, UnappliedRows};
-use crate::format::layout::StoreView;
+use super::{LoadTicket, MAX_CONCURRENT_RANK_COUNT, ScanAllowance, UnappliedRows};
+use crate::format::layout::{StoreView, ignore_missing_base};
 use crate::format::purge::PurgeSet;
 use crate::format::row::Row;
 
@@ -124,8 +124,9 @@ impl RankReader<'_> {
         load: &mut RankLoad,
         view: StoreView<'_>,
     ) -> Result<(), ReadError> {
+        let mut waiting_count = 0;
         for read in reads {
-            let _ = execute_query(read, |key| {
+            let result = execute_query(read, |key| {
                 if load.loaded_bytes > READ_PAGE_BYTES {
                     return Ok(None);
                 }
@@ -138,9 +139,14 @@ impl RankReader<'_> {
                 load.known_values.insert(key.clone(), value.clone());
                 load.loaded_rows.push((key, row));
                 Ok(value)
-            })?;
+            });
+            waiting_count += usize::from(matches!(result, Err(ReadError::NeedsBase)));
+            ignore_missing_base(result)?;
+            if waiting_count == MAX_CONCURRENT_RANK_COUNT {
+                break;
+            }
         }
-        Ok(())
+        if waiting_count == 0 { Ok(()) } else { Err(ReadError::NeedsBase) }
     }
 }
 
