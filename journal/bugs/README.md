@@ -558,6 +558,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [A deletion did not wait for the read lease of a node that was just removed](fixed/removed-node-serves-deleted-database.md)
 - [Two removed nodes that reached no other peer supplied a trusted copy of the catalog](fixed/removed-nodes-supply-catalog-copy.md)
 - [A removed replica hid another problem of its node from `/readyz`](fixed/removed-replica-miscounts-readiness.md)
+- [After a loss of the catalog's commits, a name on a removed shard could never be created again](fixed/removed-shard-blocks-name.md)
 - [After a leader change, a repair sent a replica to a node that could not hold it](fixed/repair-after-leader-change-fills-node.md)
 - [The repair of a zone got requests refused on busy nodes](fixed/repair-displaces-requests.md)
 - [A repeated creation of 20,000 databases took 41 s while a region with 1% of them was down](fixed/repeated-bulk-creation-waits.md)
@@ -805,6 +806,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Leads on queues and ranked sets](leads-queues.md)
 - [Leads on overrides and restarts](leads-recovery.md)
 - [Leads on backup and restore](leads-restore.md)
+- [Leads on small shards and ingestion](leads-shards-and-ingestion.md)
 - [Leads on tokens and erasures](leads-tokens-and-erasure.md)
 - [Leads on `transact` and the cache recipe](leads-transact.md)
 - [Verdicts on the leads of the model-run tests](leads.md)

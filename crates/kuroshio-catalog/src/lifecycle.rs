@@ -471,6 +471,10 @@ impl Lifecycle {
                 // The target may be active, and must then get the change.
                 self.advance_move(&record.name, MoveSide::Target).await?;
                 progress[index].is_fresh = false;
+            } else if topology.is_shard_removed(record.route.shard) {
+                // The catalog has lost the move that preceded the removal.
+                self.correct_route(&record).await?;
+                progress[index].is_fresh = false;
             } else {
                 // A lost shard never answers, and has no state that could contradict the record.
                 confirm_record(index, record, None);

@@ -2,6 +2,7 @@
 //!
 //! Without a loss of commits they lead to the one copy. With one, they may also lead to a shard that lacks the database, or
 //! form a cycle. The database is then missing from the last shard, where a creation or a deletion reaches it.
+//! A removed shard has no pointers, so its successor is found by a search of the other shards.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,7 +14,8 @@ use kuroshio_proto::{
 
 use crate::catalog_client::{CatalogClient, build_response_type_error};
 use crate::lifecycle::Lifecycle;
-use crate::{DatabaseRecord, MoveTarget, build_step_request};
+use crate::shard_comparison::PRESENCE_TIMEOUT;
+use crate::{DatabaseRecord, MoveTarget, build_step_request, get_control_shard};
 
 impl CatalogClient {
     /// Returns the status of the copy at `route`.
@@ -60,6 +62,47 @@ impl Lifecycle {
         }
     }
 
+    /// Returns the shard that replaces the pointer of the removed shard of `route`: the one with the latest copy or tombstone.
+    /// Without one, it fails unless every shard has answered.
+    async fn find_successor(&self, route: Route) -> Result<ShardId, RequestError> {
+        let topology = self.cache.get_topology();
+        let shards =
+            topology.shards.values().filter(|shard| shard.is_founded() && shard.id != ShardId::CATALOG);
+        let shards = Vec::from_iter(shards.map(|shard| shard.id));
+        let build_request = |&shard| build_step_request(Route { shard, ..route }, 0, MoveStep::Inspect);
+        let requests = Vec::from_iter(shards.iter().map(build_request));
+        let (mut copies, mut silent_shards) = (BTreeMap::new(), Vec::new());
+        for (shard, result) in
+            shards.into_iter().zip(self.client.call_window(&requests, PRESENCE_TIMEOUT).await)
+        {
+            match result {
+                Ok(Response::Copy(status)) => drop(copies.insert(shard, status)),
+                _ => silent_shards.push(shard),
+            }
+        }
+        let holders = copies.iter().filter(|(_, copy)| copy.revision > 0 && get_pointer(copy).is_none());
+        if let Some((&shard, _)) = holders.max_by_key(|(_, copy)| copy.moves.generation) {
+            return Ok(shard);
+        }
+        if !silent_shards.is_empty() {
+            let message = format!(
+                "shard {} is removed, and the shards {silent_shards:?} have not answered",
+                route.shard
+            );
+            return Err(Unknown::new(UnknownReason::Unavailable, message).into());
+        }
+        // The search may have missed a database that moved meanwhile. Otherwise a shard has lost it, and any open one can replace that.
+        let latest_copy = copies.values().max_by_key(|copy| copy.moves.move_generation);
+        let move_target =
+            latest_copy.and_then(|copy| get_pointer(copy)).filter(|shard| copies.contains_key(shard));
+        let region = route.shard.get_region();
+        let open_shards = topology.list_open_shards(region, topology.shards[&route.shard].survive);
+        let has_no_pointer =
+            |shard: &ShardId| copies.get(shard).is_some_and(|copy| get_pointer(copy).is_none());
+        let lost_shard = topology.is_region_retired(region).then(|| get_control_shard(region));
+        Ok(move_target.or(lost_shard).or(open_shards.into_iter().find(has_no_pointer)).unwrap_or(route.shard))
+    }
+
     /// Returns the copies from `route` on, and the shard at which their pointers end or begin to repeat.
     async fn trace_pointers(
         &self,
@@ -68,7 +111,10 @@ impl Lifecycle {
         let mut copies = BTreeMap::new();
         while !copies.contains_key(&route.shard) {
             let status = self.inspect_copy(route).await?;
-            let next_shard = get_pointer(&status).unwrap_or(route.shard);
+            let next_shard = match self.cache.get_topology().is_shard_removed(route.shard) {
+                true => self.find_successor(route).await?,
+                false => get_pointer(&status).unwrap_or(route.shard),
+            };
             copies.insert(route.shard, status);
             route.shard = next_shard;
         }

@@ -121,7 +121,10 @@ impl Lifecycle {
                 let mut corrected = record.clone();
                 if copy.revision > record.revision {
                     if !copy.is_deleted {
-                        // The name was created after `presence`.
+                        // The name was created after `presence`, or a removed shard could not forward that request.
+                        if shard != record.route.shard {
+                            self.correct_route(record).await?;
+                        }
                         return Ok(true);
                     }
                     (corrected.revision, corrected.state) = (copy.revision, DatabaseState::Deleted);

@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
+use futures::{StreamExt, stream};
 use kuroshio_proto::{
     DatabaseSettings, DatabaseStatus, Operation, OperationResult, RegionId, RequestError, Response, Route,
     SEQUENCES_PER_ACCEPTED_LOSS, ShardId, ShardRequest, TERMS_PER_ACCEPTED_LOSS, Unknown, UnknownReason,
@@ -24,11 +25,13 @@ use crate::membership::build_conflict;
 use crate::{Catalog, DatabaseDefinition, DatabaseRecord, DatabaseState, Grant, Incarnation};
 
 /// Covers a failover.
-const PRESENCE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const PRESENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Covers the round trips to a few shards and to the catalog.
 const ROUTE_CORRECTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The databases that are described at the same time.
 pub(crate) const WINDOW_DATABASE_COUNT: usize = 1_000;
+/// The databases of removed shards that are searched at the same time. Each search asks every shard.
+const CONCURRENT_SEARCH_COUNT: usize = 16;
 /// A node compares one window per interval.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 /// The time in which a node's copy receives a deletion that its shard has already performed.
@@ -271,9 +274,11 @@ impl Lifecycle {
         let mut records: Vec<Arc<DatabaseRecord>> =
             names.iter().filter_map(|name| self.cache.get_database(name)).collect();
         let topology = self.cache.get_topology();
-        records.retain(|record| {
-            record.state != DatabaseState::Abandoned && !topology.is_shard_lost(record.route.shard)
-        });
+        records.retain(|record| record.state != DatabaseState::Abandoned);
+        let unrouted_records = Vec::from_iter(
+            records.iter().filter(|record| topology.is_shard_removed(record.route.shard)).cloned(),
+        );
+        records.retain(|record| !topology.is_shard_lost(record.route.shard));
         let routes: Vec<_> = records.iter().map(|record| record.route).collect();
         let (mut corrections, mut open_names, mut missing_records) = (Vec::new(), Vec::new(), Vec::new());
         let mut route_corrections = Vec::new();
@@ -297,8 +302,13 @@ impl Lifecycle {
                 }
             }
         }
+        open_names.extend(unrouted_records.iter().map(|record| record.name.clone()));
+        let searches = Vec::from_iter(unrouted_records.iter().map(|record| self.correct_route(record)));
+        let searches = stream::iter(searches).buffer_unordered(CONCURRENT_SEARCH_COUNT).count();
         // Their names stay open, so a failed correction is repeated.
-        self.client.run_with_timeout(ROUTE_CORRECTION_TIMEOUT, join_all(route_corrections)).await;
+        self.client
+            .run_with_timeout(ROUTE_CORRECTION_TIMEOUT, join(join_all(route_corrections), searches))
+            .await;
         corrections.retain(|(record, corrected)| *record != corrected);
         self.correct_records(&corrections).await?;
         Ok((open_names, missing_records))
@@ -402,8 +412,14 @@ impl Catalog {
                 && let Ok(latest_sequence) = self.verify_history().await
                 && self.wait_for_copy(latest_sequence).await.is_ok()
             {
+                // A removed shard has no leader, so that of the catalog compares its records.
+                let topology = self.get_topology();
+                let select_shard =
+                    |shard| if topology.is_shard_removed(shard) { ShardId::CATALOG } else { shard };
                 self.visit_databases(|record| {
-                    names.extend(shards.contains(&record.route.shard).then(|| record.name.clone()))
+                    names.extend(
+                        shards.contains(&select_shard(record.route.shard)).then(|| record.name.clone()),
+                    )
                 });
                 names.sort_unstable();
                 names.dedup();

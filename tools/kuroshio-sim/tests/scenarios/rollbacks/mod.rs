@@ -8,6 +8,7 @@ mod disaster;
 mod identities;
 mod lifecycles;
 mod partitions;
+mod removed_shards;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
