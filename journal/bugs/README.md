@@ -802,6 +802,7 @@ Each file has one bug with its cause. The lists are in the order of the file nam
 - [Leads on unbounded work](leads-bounded-work.md)
 - [Leads on expressions and partitions](leads-expressions-and-partitions.md)
 - [Leads on final answers and incarnations](leads-finality.md)
+- [Leads on flow control](leads-flow-control.md)
 - [Leads about moves after a rollback](leads-moves.md)
 - [Leads on queues and ranked sets](leads-queues.md)
 - [Leads on overrides and restarts](leads-recovery.md)
