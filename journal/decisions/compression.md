@@ -60,5 +60,7 @@ Two tests of full disks waited for space that their constant values no longer to
 
 ## Open
 
+On the [Slice](../measurements/slice-and-wide-region.md), writes waited for compaction during 52% of a preload through commits, against 10% before, although it ended in a third of the time. The shares of compression and of the higher rate in that were not separated.
+
 Blob files mix all shards, and only the oldest can be collected. So removing a replica that was written by commits may rewrite all blob files, and overwrites can leave garbage of half of their live size.
 The target of 1.3 is shown only for a compacted store. A higher `MIN_BLOB_BYTES` would avoid both for the customer's documents, at more compaction; measure that at capacity.
