@@ -35,7 +35,7 @@ func main() {
 	bundle := openapi.Bundle{
 		RequestId: "first",
 		Checks:    []openapi.Check{{VersionstampCheck: &openapi.VersionstampCheck{Key: key}}},
-		Mutations: []openapi.Mutation{{AddMutation: openapi.NewAddMutation("add", key, amount)}},
+		Mutations: []openapi.Mutation{{AddMutation: &openapi.AddMutation{Op: "add", Key: key, Amount: &amount}}},
 	}
 	outcome := requireReply(client.CommitBundle(ctx, database).Bundle(bundle).Execute())
 	requireEqual(*outcome.Committed.Results[0].Value.Int.Int64, 1<<40)

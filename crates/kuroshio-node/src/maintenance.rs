@@ -224,7 +224,7 @@ mod tests {
     fn reserve_of_a_large_disk_adds_the_compactions_to_the_setting() {
         assert_eq!(compute_reserve_bytes(1000 * GIB, 3 * GIB, None), 7 * GIB);
         assert_eq!(compute_reserve_bytes(1000 * GIB, 3 * GIB, Some(0)), 3 * GIB);
-        assert_eq!(compute_reserve_bytes(1000 * GIB, 3 * GIB, Some(200 << 10)), 200 * GIB);
+        assert_eq!(compute_reserve_bytes(1000 * GIB, 3 * GIB, Some(200 << 10)), 203 * GIB);
     }
 
     #[test]
