@@ -850,6 +850,9 @@ components:
       required: [request_id]
       properties:
         request_id: {$ref: "#/components/schemas/RequestId"}
+        checks: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/Check"}}
+        mutations: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Mutation"}}
+        read: {$ref: "#/components/schemas/ReadRequest", description: A strong read that follows the outcome.}
         rows: {type: object, maxProperties: 100, additionalProperties: {$ref: "#/components/schemas/Key"}, description: The keys that expressions read.}
         parameters: {type: object, maxProperties: 255, additionalProperties: {}, description: The data that expressions read.}
         let:
@@ -857,9 +860,6 @@ components:
           maxItems: 255
           items: {type: array, minItems: 2, maxItems: 2, items: {type: string}}
           description: Pairs of a name and an expression.
-        checks: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/Check"}}
-        mutations: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Mutation"}}
-        read: {$ref: "#/components/schemas/ReadRequest", description: A strong read that follows the outcome.}
 
     Expression: {type: string, maxLength: 1024, description: The subset of CEL that docs/reference/expressions.md describes.}
     ComputedFields:
