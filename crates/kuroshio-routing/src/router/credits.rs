@@ -84,7 +84,10 @@ impl Credits {
     fn assert_balance(&self) {
         let spent_count: u32 = self.spent.values().map(|spent| spent.credit_count).sum();
         let window_count: u32 = self.windows.values().map(CreditWindow::count_spent_credits).sum();
-        assert_eq!(window_count, 2 * spent_count, "credits: each spent credit counts in two windows");
+        assert!(
+            window_count == 2 * spent_count,
+            "credits: window_count is {window_count}, expected twice spent_count {spent_count}"
+        );
     }
 }
 
